@@ -150,6 +150,7 @@ components:
         gated: {type: boolean, description: Whether the body calls the gate.}
         delayMs: {type: integer, default: 0, description: "With timers: the step is due this long after its dependencies."}
         awaitsSignal: {type: boolean, default: false, description: "With signals: the step also waits for its signal."}
+        runsInChild: {type: boolean, default: false, description: "With child-workflows: the step runs in a child workflow, which its parent awaits."}
     Signal:
       type: object
       required: [workflowId, stepIndex]

@@ -2,7 +2,7 @@ name: dbos
 version: 1.1.0-m6
 guarantee: effectively-once
 files: [target/adapter.jar, target/lib, target/runtime]
-capabilities: [step-retries, timers, signals, schedules]
+capabilities: [step-retries, timers, signals, schedules, child-workflows]
 timings:
   # No takeoverTimeout: DBOS has no lease. An executor resumes the workflows of its executor id when it starts.
   recoveryDeadline: 20s

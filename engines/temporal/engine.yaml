@@ -2,7 +2,7 @@ name: temporal
 version: Java SDK 1.31.0
 guarantee: effectively-once
 files: [server.bash, target/adapter.jar, target/lib, target/runtime/jvm.args]
-capabilities: [parallel-branches, step-retries, timers, signals, schedules]
+capabilities: [parallel-branches, step-retries, timers, signals, schedules, child-workflows]
 timings:
   # The activities' start-to-close timeout.
   takeoverTimeout: 6s

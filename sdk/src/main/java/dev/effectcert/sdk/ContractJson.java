@@ -127,7 +127,8 @@ final class ContractJson {
                     dependencies,
                     getField(step, "gated", Boolean.class),
                     hasField(step, "delayMs") ? getField(step, "delayMs", Integer.class) : 0,
-                    hasField(step, "awaitsSignal") && getField(step, "awaitsSignal", Boolean.class)));
+                    hasField(step, "awaitsSignal") && getField(step, "awaitsSignal", Boolean.class),
+                    hasField(step, "runsInChild") && getField(step, "runsInChild", Boolean.class)));
         }
         return steps;
     }

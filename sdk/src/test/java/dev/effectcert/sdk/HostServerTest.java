@@ -33,7 +33,7 @@ class HostServerTest implements EngineHost {
     private static final Workflow WORKFLOW = new Workflow(
             "first",
             true,
-            List.of(new Step("token", "", List.of(), false), new Step("next", "", List.of(0), true, 250, true)));
+            List.of(new Step("token", "", List.of(), false), new Step("next", "", List.of(0), true, 250, true, true)));
 
     private final List<Object> calls = new CopyOnWriteArrayList<>();
     private final Semaphore dispatchPermits = new Semaphore(0);

@@ -47,7 +47,7 @@ public final class DbosHost implements EngineHost {
                 .withDataSource(Postgres.createDataSource(environment, POOL_SIZE, DispatchScope::isClaiming))
                 .withSchedulerPollingInterval(SCHEDULE_POLLING_INTERVAL)
                 .withExecutorId(executorId));
-        stepSequence = dbos.registerProxy(StepSequence.class, new DurableStepSequence(dbos, gateway));
+        stepSequence = DurableStepSequence.registerProxy(dbos, gateway);
     }
 
     /** The only argument is the executor id. */

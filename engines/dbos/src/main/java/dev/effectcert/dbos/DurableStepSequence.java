@@ -12,6 +12,7 @@ import dev.effectcert.sdk.StepFailureException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each step as a DBOS step, whose checkpoint makes a recovered workflow skip it. Thread-safe. */
 final class DurableStepSequence implements StepSequence {
@@ -23,9 +24,19 @@ final class DurableStepSequence implements StepSequence {
     private final DBOS dbos;
     private final GatewayClient gateway;
 
-    DurableStepSequence(DBOS dbos, GatewayClient gateway) {
+    private volatile @Nullable StepSequence proxy;
+
+    private DurableStepSequence(DBOS dbos, GatewayClient gateway) {
         this.dbos = dbos;
         this.gateway = gateway;
+    }
+
+    /** Returns the proxy, through which a call starts a DBOS workflow. */
+    static StepSequence registerProxy(DBOS dbos, GatewayClient gateway) {
+        DurableStepSequence sequence = new DurableStepSequence(dbos, gateway);
+        StepSequence proxy = dbos.registerProxy(StepSequence.class, sequence);
+        sequence.proxy = proxy;
+        return proxy;
     }
 
     /** Returns the primary key of the step's checkpoint in {@code dbos.operation_outputs}. */
@@ -39,7 +50,12 @@ final class DurableStepSequence implements StepSequence {
         DispatchScope.awaitClaimReport();
         Workflow workflow = JsonText.decodeValue(workflowJson, Workflow.class);
         for (int index = 0; index < workflow.steps().size(); index++) {
-            runStep(workflow.steps().get(index), Integer.toString(index));
+            Step step = workflow.steps().get(index);
+            if (step.runsInChild()) {
+                runChild(step.createChild(workflow.workflowId()));
+            } else {
+                runStep(step, Integer.toString(index));
+            }
         }
     }
 
@@ -48,6 +64,12 @@ final class DurableStepSequence implements StepSequence {
     public void runTick(Instant dueTime, Object scheduleJson) {
         RecurringSchedule schedule = JsonText.decodeValue(scheduleJson, RecurringSchedule.class);
         dbos.runStep(() -> Ticks.runTick(gateway, schedule, dueTime), "tick");
+    }
+
+    /** DBOS derives the child's id from that of its parent, and records it as a checkpoint. */
+    private void runChild(Workflow child) {
+        StepSequence sequence = Objects.requireNonNull(proxy);
+        dbos.startWorkflow(() -> sequence.runSteps(JsonText.encodeValue(child))).getResult();
     }
 
     /** {@code name} is the step's index, and also the topic of its signal. */

@@ -3,6 +3,7 @@ package dev.effectcert.temporal;
 import static io.temporal.workflow.Workflow.await;
 import static io.temporal.workflow.Workflow.newTimer;
 import static io.temporal.workflow.Workflow.newUntypedActivityStub;
+import static io.temporal.workflow.Workflow.newUntypedChildWorkflowStub;
 import static io.temporal.workflow.Workflow.registerListener;
 
 import dev.effectcert.protocol.Step;
@@ -11,6 +12,7 @@ import io.temporal.activity.ActivityOptions;
 import io.temporal.common.RetryOptions;
 import io.temporal.common.converter.EncodedValues;
 import io.temporal.workflow.Async;
+import io.temporal.workflow.ChildWorkflowOptions;
 import io.temporal.workflow.DynamicSignalHandler;
 import io.temporal.workflow.DynamicWorkflow;
 import io.temporal.workflow.Promise;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Schedules each step of the {@link Workflow} in its argument as an activity, once its dependencies are complete. */
 public final class StepGraphWorkflow implements DynamicWorkflow {
+    static final String TYPE = "step-graph";
+
     /** The task queue that every host polls continuously. */
     static final String SHARED_QUEUE = "shared";
 
@@ -58,9 +62,20 @@ public final class StepGraphWorkflow implements DynamicWorkflow {
             if (step.awaitsSignal()) {
                 readiness = Promise.allOf(readiness, Async.procedure(() -> await(() -> signaledSteps.contains(index))));
             }
-            completions.add(readiness.thenCompose(_ -> scheduleActivity(step, taskQueue)));
+            completions.add(readiness.thenCompose(_ -> step.runsInChild()
+                    ? startChild(step.createChild(workflow.workflowId() + "-child-" + index))
+                    : scheduleActivity(step, taskQueue)));
         }
         return Promise.allOf(completions).get();
+    }
+
+    private static Promise<Void> startChild(Workflow child) {
+        ChildWorkflowOptions options = ChildWorkflowOptions.newBuilder()
+                .setWorkflowId(child.workflowId())
+                .setTaskQueue(SHARED_QUEUE)
+                .setWorkflowTaskTimeout(TemporalHost.WORKFLOW_TASK_TIMEOUT)
+                .build();
+        return newUntypedChildWorkflowStub(TYPE, options).executeAsync(Void.class, child);
     }
 
     static Promise<Void> scheduleActivity(Step step, String taskQueue) {

@@ -37,7 +37,7 @@ import java.util.concurrent.TimeUnit;
  * is a worker that polls once. Thread-safe.
  */
 public final class TemporalHost implements EngineHost {
-    private static final Duration WORKFLOW_TASK_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration WORKFLOW_TASK_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HISTORY_POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
 
@@ -68,7 +68,7 @@ public final class TemporalHost implements EngineHost {
                 .setWorkflowIdReusePolicy(WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE)
                 .build();
         try {
-            client.newUntypedWorkflowStub("step-graph", options).start(workflow);
+            client.newUntypedWorkflowStub(StepGraphWorkflow.TYPE, options).start(workflow);
         } catch (WorkflowExecutionAlreadyStarted _) {
             // The contract treats a repeated start as a success.
         }

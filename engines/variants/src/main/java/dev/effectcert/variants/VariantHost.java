@@ -56,6 +56,8 @@ public final class VariantHost {
             Map.entry("sibling-replanned", SiblingReplanning::new),
             Map.entry("incompatible-release", context -> new VersionedDeliveryId(context, /* readsOldIds= */ false)),
             Map.entry("compatible-release", context -> new VersionedDeliveryId(context, /* readsOldIds= */ true)),
+            Map.entry("random-child-id", context -> new ParentRunner(context, /* derivesChildId= */ false)),
+            Map.entry("derived-child-id", context -> new ParentRunner(context, /* derivesChildId= */ true)),
             Map.entry("outbox-pop", TakeoverDefects.OutboxPop::new),
             Map.entry("prefix-cursor", TakeoverDefects.PrefixCursor::new),
             Map.entry("requeue-on-stop", TakeoverDefects.RequeueOnStop::new),

@@ -138,6 +138,11 @@ final class Exclusions {
                 exclusions.add(feature + ": the profile selects no experiment on them.");
             }
         }
+        if (!manifest.capabilities().contains(Capability.CHILD_WORKFLOWS)) {
+            exclusions.add("Child workflows: the manifest does not declare them.");
+        } else if (run.profile().findExperiments().isEmpty()) {
+            exclusions.add("Child workflows: the profile selects no experiment on them.");
+        }
         if (!manifest.capabilities().contains(Capability.PEER_LINKS)) {
             exclusions.add("Faults of links between hosts: the manifest does not declare any.");
         }
@@ -151,7 +156,7 @@ final class Exclusions {
                         : "An upgrade from any other build than %s, an upgrade of the services or under load, and a rollback."
                                 .formatted(run.upgradeFrom().buildDigest()));
         exclusions.addAll(List.of(
-                "Child workflows, and retries, timers, signals and schedules under load.",
+                "Retries, timers, signals, schedules and child workflows under load.",
                 "Effects sent anywhere but to the witness. The engine is assumed to be possibly defective, not malicious.",
                 verdict.coverage().quietWindowObserved()
                         ? "Attempts after the final quiet window."

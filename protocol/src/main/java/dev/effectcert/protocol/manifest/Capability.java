@@ -12,5 +12,7 @@ public enum Capability {
     /** A step can wait for a signal from the client. */
     SIGNALS,
     /** A recurring trigger runs a step at each tick. */
-    SCHEDULES
+    SCHEDULES,
+    /** A workflow can start another, and wait for its completion. */
+    CHILD_WORKFLOWS
 }

@@ -31,13 +31,15 @@ record RecordLayout<T>(Class<T> type, Function<T, List<?>> fields, Function<Mess
                             step.dependsOn(),
                             step.gated(),
                             step.delayMs(),
-                            step.awaitsSignal()),
+                            step.awaitsSignal(),
+                            step.runsInChild()),
                     reader -> new Step(
                             reader.readString(),
                             reader.readString(),
                             reader.readList(Integer.class),
                             reader.readField(Boolean.class),
                             reader.readField(Integer.class),
+                            reader.readField(Boolean.class),
                             reader.readField(Boolean.class))),
             new RecordLayout<>(
                     Workflow.class,

@@ -16,7 +16,9 @@ class MessageCodecTest {
     private static final Workflow WORKFLOW = new Workflow(
             "first",
             true,
-            List.of(new Step("token", "größe", List.of(), true), new Step("next", "", List.of(0), false, 250, true)));
+            List.of(
+                    new Step("token", "größe", List.of(), true),
+                    new Step("next", "", List.of(0), false, 250, true, true)));
     private static final Claim CLAIM = new Claim("first", 1L << 40);
     private static final Delivery DELIVERY = new Delivery("delivery", "execution");
     private static final Snapshot SNAPSHOT = new Snapshot(

@@ -116,7 +116,8 @@ final class CellWorkflows {
                         planned.getDependencies(step),
                         gatesEveryStep || gatedSteps.contains(step),
                         spec.getDelayMs(step - firstStep),
-                        spec.awaitsSignal(step - firstStep)))
+                        spec.awaitsSignal(step - firstStep),
+                        spec.runsInChild(step - firstStep)))
                 .toList();
         recorder.recordEvent(new WorkflowDeclared(planned, id, gatedSteps));
         CellWorkflow workflow = new CellWorkflow(index, id, firstStep, spec.stepCount());

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitTime the delay of a timer, or the period of a schedule; otherwise zero
  * @param payloadBytes the size to which each payload is padded, if any
  * @param timeZone that of a schedule, if it is not the default
+ * @param hasChild whether step 1 runs in a child workflow
  */
 public record WorkflowSpec(
         int stepCount,
@@ -25,7 +26,8 @@ public record WorkflowSpec(
         @Nullable WaitKind waitKind,
         Duration waitTime,
         @Nullable Integer payloadBytes,
-        @Nullable String timeZone) {
+        @Nullable String timeZone,
+        boolean hasChild) {
     static final int WAITING_STEP = 1;
 
     public WorkflowSpec {
@@ -38,11 +40,15 @@ public record WorkflowSpec(
     /** Creates a workflow in which no step waits. */
     public WorkflowSpec(
             int stepCount, boolean branched, boolean awaitsDispatch, List<Integer> gatedSteps, int minIdLength) {
-        this(stepCount, branched, awaitsDispatch, gatedSteps, minIdLength, null, Duration.ZERO, null, null);
+        this(stepCount, branched, awaitsDispatch, gatedSteps, minIdLength, null, Duration.ZERO, null, null, false);
     }
 
     int getDelayMs(int stepIndex) {
         return stepIndex == WAITING_STEP && waitKind != WaitKind.TICK ? Math.toIntExact(waitTime.toMillis()) : 0;
+    }
+
+    boolean runsInChild(int stepIndex) {
+        return stepIndex == WAITING_STEP && hasChild;
     }
 
     boolean awaitsSignal(int stepIndex) {

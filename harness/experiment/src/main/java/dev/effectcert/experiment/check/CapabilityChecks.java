@@ -19,7 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Checks retries, timers, signals and schedules, without faults. */
+/** Checks retries, timers, signals, schedules and child workflows, without faults. */
 record CapabilityChecks(Manifest manifest, CheckDriver driver, CheckHooks hooks) {
     /** Experiments fail a body at most this often. */
     private static final int FAILURE_COUNT = 2;
@@ -35,6 +35,7 @@ record CapabilityChecks(Manifest manifest, CheckDriver driver, CheckHooks hooks)
                 case TIMERS -> parts.put("timers", this::checkTimer);
                 case SIGNALS -> parts.put("signals", this::checkSignals);
                 case SCHEDULES -> parts.put("schedules", this::checkSchedule);
+                case CHILD_WORKFLOWS -> parts.put("child-workflows", this::checkChildWorkflow);
                 default -> {}
             }
         }
@@ -138,6 +139,21 @@ record CapabilityChecks(Manifest manifest, CheckDriver driver, CheckHooks hooks)
                                 .count()
                         > 1,
                 "Two ticks have the same logicalId. Include the tick in it.");
+    }
+
+    private void checkChildWorkflow() {
+        TestWorkflow workflow = driver.createWorkflow(
+                2,
+                (index, token) -> index == 0
+                        ? new Step(token, CheckDriver.PAYLOAD, List.of(), false)
+                        : new Step(token, CheckDriver.PAYLOAD, List.of(0), false, 0, false, /* runsInChild= */ true),
+                false);
+        driver.startWorkflow(0, workflow);
+        driver.waitUntil(
+                () -> hasSecondEffect(workflow),
+                "A step with runsInChild delivered no effect",
+                "Start a child workflow that runs the step, and wait for its completion.");
+        finishWorkflow(workflow, "Start each child workflow once.");
     }
 
     /** Step 0 is gated, and step 1 waits. */

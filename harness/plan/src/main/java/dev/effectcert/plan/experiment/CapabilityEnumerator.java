@@ -5,7 +5,7 @@ import dev.effectcert.protocol.manifest.Manifest;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Derives the experiments on retries, timers, signals and schedules: every fault at the points that each one adds. */
+/** Derives the experiments on retries, timers, signals, schedules and child workflows: every fault at the points that each one adds. */
 final class CapabilityEnumerator {
     private static final Point FIRST_GATE = Point.atStep(Kind.GATE, 0);
     private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);
@@ -27,7 +27,7 @@ final class CapabilityEnumerator {
                         Stream.of(WaitKind.values())
                                 .map(kind -> new Experiment(
                                         WorkflowShape.createWithWait(kind), Precondition.NONE, List.of())),
-                        Stream.of(FAILED_BODY))
+                        Stream.of(FAILED_BODY, ChildEnumerator.BASE))
                 .filter(base -> manifest.capabilities().stream().anyMatch(base::usesCapability))
                 .toList();
     }
@@ -58,6 +58,13 @@ final class CapabilityEnumerator {
     }
 
     private static Stream<List<Injection>> streamSequences(ActionCatalog catalog, Trace trace) {
+        if (trace.base().workflow().hasChild()) {
+            Point[] points = {ChildEnumerator.GATE, ChildEnumerator.EFFECT};
+            return Stream.concat(
+                    Stream.concat(streamFaults(catalog, trace, points), streamOutages(points))
+                            .map(List::of),
+                    ChildEnumerator.streamParentFaults());
+        }
         WaitKind waitKind = trace.base().workflow().waitKind();
         if (waitKind == null) {
             return streamFaults(catalog, trace, SECOND_GATE)

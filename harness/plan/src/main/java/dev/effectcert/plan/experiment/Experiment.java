@@ -63,8 +63,11 @@ public record Experiment(
         return repetition == null ? 0 : repetition % HOST_COUNT;
     }
 
-    /** Returns whether this experiment exercises retries, timers, signals or schedules, whichever {@code capability} names. */
+    /** Returns whether this experiment exercises retries, timers, signals, schedules or child workflows, whichever {@code capability} names. */
     public boolean usesCapability(Capability capability) {
+        if (capability == Capability.CHILD_WORKFLOWS) {
+            return workflow.hasChild();
+        }
         WaitKind waitKind = workflow.waitKind();
         return capability == Capability.STEP_RETRIES
                 ? injections.stream().anyMatch(injection -> injection.action() == ActionKind.FAIL_BODY)

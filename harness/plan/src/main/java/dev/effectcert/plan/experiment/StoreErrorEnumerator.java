@@ -27,11 +27,12 @@ final class StoreErrorEnumerator {
                 .map(trace.base()::withInjections);
     }
 
-    /** Lists one error at each request of a recovery, of parallel branches, and of a retry, a timer, a signal or a tick. */
+    /** Lists one error at each request of a recovery, of parallel branches, of a child workflow, and of a retry, a timer, a signal or a tick. */
     static Stream<Experiment> streamOptionalExperiments(Manifest manifest, Trace trace) {
         Experiment base = trace.base();
         boolean hasOwnRequests = !base.injections().isEmpty()
                 || base.workflow().branched()
+                || base.workflow().hasChild()
                 || base.workflow().waitKind() != null;
         return streamRequests(manifest, trace)
                 .filter(_ -> hasOwnRequests)

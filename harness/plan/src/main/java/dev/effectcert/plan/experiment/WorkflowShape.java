@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitKind what step 1 waits for, if anything
  * @param payloadBytes the size to which each payload is padded, if any
  * @param timeZone that of a schedule, if it is not the default
+ * @param child true if step 1 runs in a child workflow, and otherwise null
  */
 public record WorkflowShape(
         int stepCount,
@@ -22,12 +23,34 @@ public record WorkflowShape(
         int minIdLength,
         @Nullable WaitKind waitKind,
         @Nullable Integer payloadBytes,
-        @Nullable String timeZone) {
+        @Nullable String timeZone,
+        @Nullable Boolean child) {
     public static final WorkflowShape TWO_STEPS = new WorkflowShape(2, false, 0, 1, 0);
 
     /** Creates a shape in which no step waits. */
     public WorkflowShape(int stepCount, boolean branched, int firstTestedStep, int lastTestedStep, int minIdLength) {
         this(stepCount, branched, firstTestedStep, lastTestedStep, minIdLength, null, null, null);
+    }
+
+    /** Creates a shape without a child workflow. */
+    public WorkflowShape(
+            int stepCount,
+            boolean branched,
+            int firstTestedStep,
+            int lastTestedStep,
+            int minIdLength,
+            @Nullable WaitKind waitKind,
+            @Nullable Integer payloadBytes,
+            @Nullable String timeZone) {
+        this(stepCount, branched, firstTestedStep, lastTestedStep, minIdLength, waitKind, payloadBytes, timeZone, null);
+    }
+
+    static WorkflowShape createWithChild() {
+        return new WorkflowShape(2, false, 1, 1, 0, null, null, null, true);
+    }
+
+    public boolean hasChild() {
+        return Boolean.TRUE.equals(child);
     }
 
     public static WorkflowShape createWithWait(WaitKind waitKind) {
@@ -44,6 +67,9 @@ public record WorkflowShape(
 
     /** Returns a noun phrase, such as "a 2-step workflow". */
     public String describeShape() {
+        if (hasChild()) {
+            return "a workflow whose second step runs in a child workflow";
+        }
         if (waitKind != null) {
             return waitKind.describeWorkflow() + (timeZone == null ? "" : " in the time zone " + timeZone);
         }

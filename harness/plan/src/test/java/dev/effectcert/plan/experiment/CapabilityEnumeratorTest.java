@@ -24,6 +24,21 @@ class CapabilityEnumeratorTest {
     }
 
     @Test
+    void shouldRequireFaultsOfAChildAndOfBothHostsThatMayHaveItsParent() {
+        Manifest manifest = Manifests.load(Path.of("../../engines/variants/derived-child-id.yaml"));
+        assertThat(CapabilityEnumerator.listBases(manifest)).containsExactly(ChildEnumerator.BASE);
+
+        assertThat(Enumerator.listRequired(manifest, createTrace(ChildEnumerator.BASE, true)))
+                .allMatch(experiment -> experiment.workflow().hasChild())
+                .map(Experiment::injections)
+                .contains(
+                        List.of(new Injection(WAKE_UP, ActionKind.CRASH_HOST, Release.AT_ONCE)),
+                        List.of(
+                                new Injection(ChildEnumerator.GATE, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE),
+                                new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE)));
+    }
+
+    @Test
     void shouldRequireFaultsAtEachAddedMessageAndRepeatNoPlainExperiment() {
         assertThat(CapabilityEnumerator.listBases(MANIFEST)).hasSize(5).allSatisfy(base -> {
             List<Experiment> experiments = Enumerator.listRequired(MANIFEST, createTrace(base, true));

@@ -52,7 +52,8 @@ public sealed class TestedWorkflow permits TestedSchedule {
                 shape.waitKind(),
                 times.getWaitTime(shape.waitKind()),
                 shape.payloadBytes(),
-                shape.timeZone()));
+                shape.timeZone(),
+                shape.hasChild()));
         statusAge = new Stopwatch(cell.getRecorder());
     }
 
