@@ -58,6 +58,7 @@ public final class VariantHost {
             Map.entry("compatible-release", context -> new VersionedDeliveryId(context, /* readsOldIds= */ true)),
             Map.entry("random-child-id", context -> new ParentRunner(context, /* derivesChildId= */ false)),
             Map.entry("derived-child-id", context -> new ParentRunner(context, /* derivesChildId= */ true)),
+            Map.entry("read-after-restart", ReadAfterRestart::new),
             Map.entry("outbox-pop", TakeoverDefects.OutboxPop::new),
             Map.entry("prefix-cursor", TakeoverDefects.PrefixCursor::new),
             Map.entry("requeue-on-stop", TakeoverDefects.RequeueOnStop::new),
