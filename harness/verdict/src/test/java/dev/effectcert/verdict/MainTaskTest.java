@@ -100,6 +100,24 @@ class MainTaskTest {
         assertVerdictWithSecondTask(expected, expectedUndecidedCount);
     }
 
+    /** The first stall is too short for a pause. The second delays an ack, so the repeat's delivery is retried. */
+    @Test
+    void shouldKeepARepeatThatPrecededThePause() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        first.scriptLoadStep()
+                .sendEffect(A, "first", 100)
+                .stallAgent(110, 2000)
+                .sendEffect(B, "second", 2100, 6500)
+                .stallAgent(2200, 6400);
+        first.removeEvents(
+                ClockMarker.class,
+                marker -> marker.agentNs() > History.readClockNs(0, 2200)
+                        && marker.agentNs() < History.readClockNs(0, 6400));
+
+        assertThat(evaluateFirst()).isEqualTo(ItemResult.BLOCKED);
+        assertVerdictWithSecondTask(Outcome.RUNNER_BLOCKED, 0);
+    }
+
     @ParameterizedTest
     @CsvSource({"true, INCONCLUSIVE, RUNNER_BLOCKED", "false, SETTLED, BLOCKED"})
     void shouldRepeatATaskThatBlocksOnlyIfTheHarnessStalled(

@@ -12,6 +12,7 @@ import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
@@ -76,6 +77,53 @@ class SealedCellTest {
         startSingle(run.addCell()).sendEffect(B, "second").endExperiment().addEvents(STOP);
 
         assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(Outcome.FAIL);
+    }
+
+    /** A hold is recorded at its release, and a stopped cell releases none. */
+    @ParameterizedTest
+    @CsvSource({"true, BLOCKED, PASS", "false, FAIL, FAIL"})
+    void shouldOnlyListARepeatDuringAHoldThatTheStopInterrupted(
+            boolean hasHold, Outcome expectedAlone, Outcome expectedAfterRepetition) {
+        CellScript cell = startSingle(run.addCell());
+        if (hasHold) {
+            cell.addEvents(new MessageHoldStarted(A, "renew", true, false));
+        }
+        cell.advanceTime(2500).sendEffect(B, "second").addEvents(STOP);
+
+        assertThat(run.judgeRun().outcome()).isEqualTo(expectedAlone);
+        Verdict verdict = run.addPassingCell().judgeRun();
+        assertThat(verdict.outcome()).isEqualTo(expectedAfterRepetition);
+        assertThat(verdict.coverage().tasks().undecidedFindings()).hasSize(hasHold ? 1 : 0);
+    }
+
+    @Test
+    void shouldKeepARepeatThatPrecededAnInterruptedHold() {
+        startSingle(run.addCell())
+                .sendEffect(B, "second")
+                .addEvents(new MessageHoldStarted(A, "renew", true, false))
+                .addEvents(STOP);
+
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(Outcome.FAIL);
+    }
+
+    /** The stop kills the processes one after another, and records no exit. */
+    @ParameterizedTest
+    @CsvSource({"EFFECTIVELY_ONCE, PASS", "EXACTLY_ONCE, FAIL"})
+    void shouldCountARepeatAfterTheStopOnlyIfNoLossCouldExcuseIt(Guarantee guarantee, Outcome expected) {
+        run = new TaskScript(guarantee);
+        run.addMain();
+        startSingle(run.addCell()).addEvents(STOP).sendEffect(B, "second");
+
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldListAMissingEffectOfAStoppedCell() {
+        run.addCell().startExperiment(SINGLE).submitAgain(0).endExperiment().addEvents(STOP);
+
+        assertThat(run.addPassingCell().judgeRun().coverage().tasks().undecidedFindings())
+                .extracting(Finding::reason)
+                .containsExactly(Reason.UNDETERMINED_LOSS);
     }
 
     @Test
@@ -218,6 +266,24 @@ class SealedCellTest {
                 .completeWorkflow();
 
         assertThat(run.judgeRun().getResult(Requirement.SINGLE_EFFECT).reason())
+                .isEqualTo(Reason.REPEAT_DURING_LAB_NOISE);
+    }
+
+    /** The first stall is too short for a pause. */
+    @Test
+    void shouldKeepARepeatThatPrecededThePause() {
+        startSingle(addCellWithoutMarkers())
+                .advanceTime(1900)
+                .addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(1900)))
+                .sendEffect(B, "second")
+                .advanceTime(4100)
+                .addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(4100)))
+                .endExperiment();
+
+        assertThat(run.addPassingCell()
+                        .judgeRun()
+                        .getResult(Requirement.SINGLE_EFFECT)
+                        .reason())
                 .isEqualTo(Reason.REPEAT_DURING_LAB_NOISE);
     }
 

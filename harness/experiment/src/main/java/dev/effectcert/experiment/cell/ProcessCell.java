@@ -228,6 +228,8 @@ final class ProcessCell implements Cell, AutoCloseable {
     /** Kills the processes ahead of the seal. */
     void stopCell(String cause) {
         getRecorder().recordEvent(new CellStopped(cause));
+        // No exit is recorded from here on, so nothing else would end a stall that can excuse a repeat.
+        deployment.getHosts().forEach(Host::recordCurrentStall);
         close();
         // A partition would keep its attempts out of the evidence, and prevent the seal.
         deployment.getHosts().forEach(host -> Waits.awaitResult(gateway.healHost(host.getIndex())));

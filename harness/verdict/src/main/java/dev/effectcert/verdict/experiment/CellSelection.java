@@ -61,7 +61,7 @@ record CellSelection(List<JudgedCell> counted, List<JudgedCell> discarded) {
                 Stream.concat(
                                 streamDiscarded(Retention.UNDECIDED).map(JudgedCell.RankedFinding::finding),
                                 Stream.concat(counted.stream(), discarded.stream())
-                                        .flatMap(cell -> cell.getPausedRepeats().stream()))
+                                        .flatMap(cell -> cell.getUndecidedRepeats().stream()))
                         .toList(),
                 discarded.stream().flatMap(cell -> cell.findStop().stream()).toList());
     }

@@ -61,7 +61,7 @@ public final class JudgedCell {
     private final Map<RecordId, RecordId> senderStartsByAttempt = new HashMap<>();
     private final NavigableSet<RecordId> deploymentResets = new TreeSet<>();
     private final List<RankedFinding> findings = new ArrayList<>();
-    private final List<Finding> pausedRepeats = new ArrayList<>();
+    private final List<Finding> undecidedRepeats = new ArrayList<>();
     private final CellChecker checker;
     private final Map<Experiment, Scenario> scenarios;
 
@@ -145,9 +145,9 @@ public final class JudgedCell {
                 .toList();
     }
 
-    /** The verdict only lists these, since the harness ended their leases. */
-    List<Finding> getPausedRepeats() {
-        return pausedRepeats;
+    /** The verdict only lists these, since the harness ended their leases, or may have without a record. */
+    List<Finding> getUndecidedRepeats() {
+        return undecidedRepeats;
     }
 
     List<RankedFinding> getFindings() {
@@ -177,13 +177,18 @@ public final class JudgedCell {
     private void addFinding(Requirement requirement, Finding finding) {
         Integer step = finding.step();
         RankedFinding ranked = rankFinding(requirement, finding, classifyFinding(finding));
-        if (step != null
-                && finding.reason() == Reason.REPEAT_DURING_LAB_NOISE
-                && new PausedRepeats(cell, getAttempts(), activity).followsPause(step, findDeclarationNs(step))) {
-            pausedRepeats.add(ranked.finding());
+        if (step != null && isUndecidedRepeat(finding.reason(), step)) {
+            undecidedRepeats.add(ranked.finding());
         } else {
             findings.add(ranked);
         }
+    }
+
+    private boolean isUndecidedRepeat(Reason reason, int step) {
+        return (Retention.isExcusableRepeat(reason) && InterruptedRepeats.mayLackExcuse(cell, step))
+                || (reason == Reason.REPEAT_DURING_LAB_NOISE
+                        && new PausedRepeats(cell, getAttempts(), activity)
+                                .followsPause(step, findDeclarationNs(step)));
     }
 
     private Retention classifyFinding(Finding finding) {

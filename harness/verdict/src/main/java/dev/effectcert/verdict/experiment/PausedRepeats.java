@@ -28,8 +28,7 @@ record PausedRepeats(CellEvidence cell, Collection<ExperimentAttempt> attempts, 
             return false;
         }
         TimeRange period = new TimeRange(declarationNs, effects.getLast().timeNs());
-        long pauseCount =
-                activity.pauses().stream().filter(period::overlapsRange).count();
+        long pauseCount = activity.countPauses(period);
         long recordedCount = cell.getRecords().stream()
                 .filter(record -> record.timeNs() >= period.minNs()
                         && LOSS_RECORDS.contains(record.event().getClass())

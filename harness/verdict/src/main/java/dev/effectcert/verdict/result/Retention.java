@@ -28,6 +28,11 @@ public enum Retention {
                 || (ResultTable.PROVEN_BY_PRESENCE.contains(reason) && !ABANDONMENTS.contains(reason));
     }
 
+    /** Returns whether {@code reason} is that of a repeat which a further record could explain. */
+    public static boolean isExcusableRepeat(Reason reason) {
+        return REPEATS.contains(reason);
+    }
+
     /**
      * A finding that rests on the end of a deployment, such as an unfinished workflow, never counts.
      *
@@ -41,8 +46,8 @@ public enum Retention {
         if (finding.step() == null) {
             return DISCARDED;
         }
-        if (reason == Reason.LOST_EFFECT) {
-            // The effect may be among the records that were never stored.
+        if (reason == Reason.LOST_EFFECT || reason == Reason.UNDETERMINED_LOSS) {
+            // The effect may be among the records that were never stored, or in an outbox that was never drained.
             return UNDECIDED;
         }
         boolean isListed = REPEATS.contains(reason) || reason.getStatus() == Status.UNMET;

@@ -87,11 +87,12 @@ final class MainStepFindings implements CheckerSuite.StepListener {
             TimeRange period = new TimeRange(
                     history.clocks().convertTime(first, agent).minNs()
                             - history.plan().getOverrunTime().toNanos(),
-                    findLastAttemptNs(step, agent));
+                    findLatestTimeNs(
+                            step.getExecutions().stream()
+                                    .map(execution -> execution.attempts().getFirst()),
+                            agent));
             if (period.isBounded()) {
-                pauseCount += getActivity(agent).pauses().stream()
-                        .filter(period::overlapsRange)
-                        .count();
+                pauseCount += getActivity(agent).countPauses(period);
                 faultCount +=
                         streamFaultPeriods(agent).filter(period::overlapsRange).count();
             }
@@ -107,8 +108,9 @@ final class MainStepFindings implements CheckerSuite.StepListener {
 
     private boolean hasAllExcuses(StepRecords step, int agent) {
         long stallThresholdNs = history.plan().getStallThreshold().toNanos();
-        TimeRange sequel =
-                new TimeRange(findLastAttemptNs(step, agent), getActivity(agent).completeUntilNs() - stallThresholdNs);
+        TimeRange sequel = new TimeRange(
+                findLatestTimeNs(step.getAttempts().stream(), agent),
+                getActivity(agent).completeUntilNs() - stallThresholdNs);
         // A disk stall gets its first record up to 1.5 stall thresholds after it began.
         if (sequel.getLengthNs() < stallThresholdNs
                 || streamFaultPeriods(agent)
@@ -170,10 +172,9 @@ final class MainStepFindings implements CheckerSuite.StepListener {
                         .stream());
     }
 
-    /** Returns the latest time that the last attempt of {@code step} can have on the clock of {@code agent}. */
-    private long findLastAttemptNs(StepRecords step, int agent) {
-        return step.getAttempts().stream()
-                .mapToLong(
+    /** Returns the latest time that the last of {@code attempts} can have on the clock of {@code agent}. */
+    private long findLatestTimeNs(Stream<? extends Recorded<?>> attempts, int agent) {
+        return attempts.mapToLong(
                         attempt -> history.clocks().convertTime(attempt, agent).maxNs())
                 .max()
                 .orElseThrow();

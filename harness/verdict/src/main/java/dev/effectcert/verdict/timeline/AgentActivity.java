@@ -59,6 +59,13 @@ public record AgentActivity(List<TimeRange> pauses, long completeUntilNs, boolea
                 hasDefect || ends.stream().anyMatch(record -> record.event() instanceof HarnessFailed));
     }
 
+    /** Counts the pauses in {@code period}. One that begins with the record at its end has caused nothing in it. */
+    public long countPauses(TimeRange period) {
+        return pauses.stream()
+                .filter(pause -> period.overlapsRange(pause) && pause.minNs() < period.maxNs())
+                .count();
+    }
+
     /** Lists the stalls within which the agent recorded nothing for {@code takeoverTimeout}, or else for {@code ackTimeout}. */
     private static List<TimeRange> listPauses(Timings timings, LongArrayList timesBySequence, List<TimeRange> stalls) {
         long minimumNs = Objects.requireNonNullElse(timings.takeoverTimeout(), timings.ackTimeout())
