@@ -145,7 +145,8 @@ final class TaskDriver {
         WorkReport merged = new WorkReport(
                 reports.stream().anyMatch(WorkReport::needsRetry),
                 task.hasMainWork() || reports.stream().anyMatch(WorkReport::endsTask),
-                reports.stream().flatMap(report -> report.followUps().stream()).toList());
+                reports.stream().flatMap(report -> report.followUps().stream()).toList(),
+                reports.stream().anyMatch(WorkReport::abandonsCells));
         return task.withReport(merged).withState(merged.endsTask() ? TaskRecord.State.DRAINING : task.state());
     }
 

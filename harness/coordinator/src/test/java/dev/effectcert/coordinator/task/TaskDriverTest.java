@@ -7,6 +7,7 @@ import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.TaskOrder;
 import dev.effectcert.agent.api.task.TaskStatus;
 import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkReport;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,20 @@ class TaskDriverTest {
     private final TaskDriver driver = new TaskDriver(0, Duration.ofSeconds(1));
 
     /** Such a member may have held its requests since the aborted round, while the other one had activity. */
+    @Test
+    void shouldStoreEveryFieldOfAReport() {
+        WorkItem item = new WorkItem("cell", 0);
+        TaskRecord cell = new TaskRecord(
+                        ID, List.of(new TaskMember("agent", 1)), TaskRecord.State.WORKING, List.of(), List.of())
+                .withItem(item);
+        WorkReport report = new WorkReport(true, true, List.of(item), true);
+        driver.acceptStatus(0, new TaskStatus(ID, TaskStatus.Stage.ACTIVE, 0, 0, List.of(report)), 1, 0);
+
+        assertThat(driver.advanceTask(cell, 2, 0, Duration.ofMinutes(1)).attempts())
+                .singleElement()
+                .returns(report, TaskRecord.Attempt::report);
+    }
+
     @Test
     void shouldNotStartARoundFromAReplyThatPrecedesTheLastAbort() {
         acceptStatus(0, 1, TaskStatus.Stage.QUIET, 5);
