@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.WitnessStalled;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import java.time.Duration;
@@ -17,6 +18,8 @@ record NoisePeriod(Status status, long startNs, long endNs, String description) 
             case AgentStalled stall
             when stall.durationNs() >= stallThreshold.toNanos() ->
                 createPeriod(Status.LAB_NOISE, record, stall.durationNs(), "the agent stalled");
+            case DiskStalled stall ->
+                createPeriod(Status.LAB_NOISE, record, stall.durationNs(), "the agent's disk stalled");
             case WitnessStalled stall
             when stall.durationNs() >= stallThreshold.toNanos() ->
                 createPeriod(Status.LAB_NOISE, record, stall.durationNs(), "the witness stalled");
