@@ -176,9 +176,7 @@ public final class CellCapacity {
         meanSlowdown += LOAD_SMOOTHING_FACTOR * (slowdown - meanSlowdown);
         int busyCount = countBusyCells();
         busyLimit = Math.clamp(
-                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB * meanSlowdown)
-                        ? (long) busyCount + getMaxStartingCount()
-                        : 0,
+                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) ? (long) busyCount + getMaxStartingCount() : 0,
                 Math.min(getMinBusyCount(), maxCellCount),
                 maxCellCount);
         return new Offer(

@@ -94,8 +94,8 @@ class CellCapacityTest {
     void shouldTakeFewerJobsWhileThreadsWaitForProcessors() {
         mainTask.close();
         addCells(18, State.WORKING);
-        machine.processorLoad = 0.9;
-        assertThat(capacity.measureOffer().slotCount()).isEqualTo(22);
+        machine.processorLoad = 1;
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(16);
 
         machine.slowdown = 3;
         IntStream.range(0, 50).forEach(_ -> capacity.measureOffer());
