@@ -12,6 +12,7 @@ import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
@@ -44,6 +45,8 @@ final class TaskSession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TaskSession.class);
     /** How long the records of a failure may take to reach the witness. */
     private static final Duration STORAGE_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
     private final TaskId id;
     private final BuildInventory build;
@@ -104,8 +107,9 @@ final class TaskSession implements AutoCloseable {
             throw e;
         }
         seal = new TaskSeal(context, work, build);
-        monitor = new TaskMonitor(context, work, assignment.outageTimeout(), this::failTask);
-        tasks.startTask(monitor::monitorTask);
+        monitor = new TaskMonitor(
+                plan, assignment.outageTimeout(), work::isTimeCritical, this::failTask, this::passDrainDeadline);
+        tasks.startTask(this::monitorTask);
         workspace.addSession(this);
     }
 
@@ -200,6 +204,30 @@ final class TaskSession implements AutoCloseable {
             Waits.awaitResult(previousStep);
             step.run();
         });
+    }
+
+    /** Blocks until the calling thread is interrupted. */
+    private void monitorTask() {
+        long lastSampleNs = System.nanoTime();
+        while (true) {
+            Waits.sleepFor(SAMPLE_INTERVAL);
+            Duration interval = Duration.ofNanos(System.nanoTime() - lastSampleNs);
+            lastSampleNs += interval.toNanos();
+            // No task with this record can pass, whichever part recorded it.
+            gateway.findHarnessFailure().ifPresent(this::failTask);
+            monitor.acceptSample(new TaskMonitor.Sample(
+                    interval,
+                    Duration.ofMillis(gateway.getCounters().storageDelayMs()),
+                    gateway.hasCanaryLapsed(),
+                    !gateway.isSealPrepared() && !work.isStopped(),
+                    gateway.isQuietDelayed(),
+                    gateway.getAccruedQuiet()));
+        }
+    }
+
+    private void passDrainDeadline() {
+        context.recordEvent(new DrainDeadlinePassed());
+        tasks.startTask(() -> tasks.runInParallel(work.listHosts(), Host::shutDownProcess));
     }
 
     private void handleFailure(Throwable cause) {

@@ -50,6 +50,9 @@ public interface Gateway extends DeploymentGateway {
     /** Returns what the clock of the records read when {@link System#nanoTime} read {@code nanoTime}. */
     long convertNanoTime(long nanoTime);
 
+    /** Returns whether no canary has passed for so long that no quiet accrues. */
+    boolean hasCanaryLapsed();
+
     /** Returns whether a stall has been deducted from the quiet of this quiet phase. */
     boolean isQuietDelayed();
 

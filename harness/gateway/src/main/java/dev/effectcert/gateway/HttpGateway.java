@@ -238,6 +238,11 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
+    public boolean hasCanaryLapsed() {
+        return sequencer.hasCanaryLapsed();
+    }
+
+    @Override
     public boolean isQuietDelayed() {
         return sequencer.isQuietDelayed();
     }

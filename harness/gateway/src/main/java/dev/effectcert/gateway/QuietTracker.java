@@ -141,7 +141,7 @@ final class QuietTracker {
         isQuietDelayed = true;
     }
 
-    private boolean hasCanaryLapsed(long nowNs) {
+    boolean hasCanaryLapsed(long nowNs) {
         return nowNs - lastCanaryNs > canaryLapseNs;
     }
 }

@@ -162,6 +162,10 @@ final class Sequencer {
         closing.endClosing(getTimeNs());
     }
 
+    synchronized boolean hasCanaryLapsed() {
+        return quiet.hasCanaryLapsed(getTimeNs());
+    }
+
     synchronized boolean isQuietDelayed() {
         return quiet.isQuietDelayed();
     }
