@@ -3,46 +3,39 @@ package dev.effectcert.supervisor.namespace;
 import dev.effectcert.transport.Network;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /** The network and mount namespaces of one host or member, which outlive its restarts. Thread-safe. */
 public final class NodeNamespace implements AutoCloseable {
-    /** Each spare socket costs a descriptor, so a batch grows only when the spare ones have run out. */
-    private static final int MIN_BATCH_SIZE = 2;
-
-    private static final int MAX_BATCH_SIZE = 32;
-
     /** A platform thread, because a read from the broker's pipe would occupy the carrier of a virtual one. */
-    private static final Executor PREFETCHER = Executors.newSingleThreadExecutor(
+    private static final ScheduledExecutorService PREFETCHER = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("socket-prefetch").factory());
 
     private final NodeNamespaces broker;
     private final String descriptor;
     private final NamespaceNetwork network;
-    private final Queue<Integer> spareSockets = new ArrayDeque<>();
-    private final AtomicBoolean isPrefetching = new AtomicBoolean();
     /** Held during each request to the broker, which reuses the number of a closed descriptor. */
     private final Object requestLock = new Object();
 
     private volatile @Nullable String mountDescriptor;
-    private volatile int batchSize = MIN_BATCH_SIZE;
     private volatile boolean isClosed;
 
     NodeNamespace(NodeNamespaces broker, String descriptor, Consumer<RuntimeException> failureHandler) {
         this.broker = broker;
         this.descriptor = descriptor;
-        network = new NamespaceNetwork(new Sockets(), failureHandler);
+        network = new NamespaceNetwork(
+                new SpareSockets(new BrokerSockets(), NodeNamespace::scheduleTask), failureHandler);
     }
 
     public Network getNetwork() {
@@ -105,6 +98,17 @@ public final class NodeNamespace implements AutoCloseable {
     @Override
     public void close() {
         network.close();
+        synchronized (requestLock) {
+            if (isClosed) {
+                return;
+            }
+            isClosed = true;
+            try {
+                broker.closeDescriptors(mountDescriptor == null ? descriptor : descriptor + " " + mountDescriptor);
+            } catch (IOException _) {
+                // The broker has exited, and its descriptors are closed.
+            }
+        }
     }
 
     private String sendMountRequest(String verb, Path path) throws IOException {
@@ -125,75 +129,24 @@ public final class NodeNamespace implements AutoCloseable {
         }
     }
 
-    private final class Sockets implements SocketSource {
+    private static void scheduleTask(Runnable task, Duration delay) {
+        var _ = PREFETCHER.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private final class BrokerSockets implements SpareSockets.Provider {
         @Override
-        public int takeSocket() throws IOException {
-            Integer socket = pollSocket();
-            while (socket == null) {
-                batchSize = Math.min(2 * batchSize, MAX_BATCH_SIZE);
-                refillSockets();
-                socket = pollSocket();
-            }
-            // The callers are event loops, which should not wait for another process.
-            if (needsSockets() && isPrefetching.compareAndSet(false, true)) {
-                PREFETCHER.execute(this::prefetchSockets);
-            }
-            return socket;
-        }
-
-        @Override
-        public void close() throws IOException {
-            synchronized (requestLock) {
-                if (isClosed) {
-                    return;
-                }
-                isClosed = true;
-                for (Integer socket = pollSocket(); socket != null; socket = pollSocket()) {
-                    Libc.callFunction("close", socket);
-                }
-                try {
-                    broker.closeDescriptors(mountDescriptor == null ? descriptor : descriptor + " " + mountDescriptor);
-                } catch (IOException _) {
-                    // The broker has exited, and its descriptors are closed.
-                }
-            }
-        }
-
-        private void prefetchSockets() {
-            isPrefetching.set(false);
-            try {
-                refillSockets();
-            } catch (IOException _) {
-                // The caller that finds no spare socket meets the same failure, and reports it.
-            }
-        }
-
-        private void refillSockets() throws IOException {
+        public void openSockets(int count, Collection<Integer> sockets) throws IOException {
             synchronized (requestLock) {
                 if (isClosed) {
                     throw new IOException("the network namespace is closed");
                 }
-                List<Integer> sockets = new ArrayList<>();
-                try {
-                    if (needsSockets()) {
-                        broker.openSockets(descriptor, batchSize, sockets);
-                    }
-                } finally {
-                    addSockets(sockets);
-                }
+                broker.openSockets(descriptor, count, sockets);
             }
         }
 
-        private synchronized boolean needsSockets() {
-            return spareSockets.size() < batchSize / 2;
-        }
-
-        private synchronized void addSockets(List<Integer> sockets) {
-            spareSockets.addAll(sockets);
-        }
-
-        private synchronized @Nullable Integer pollSocket() {
-            return spareSockets.poll();
+        @Override
+        public void closeSocket(int socket) {
+            Uncheck.run(() -> Libc.callFunction("close", socket));
         }
     }
 }

@@ -76,6 +76,8 @@ public final class ProcessGroup implements AutoCloseable {
         ProcessGroup group = new ProcessGroup(builder.start(), marker);
         try {
             Watchdog.addGroup(group.leaderPid);
+            // The JDK keeps a descriptor for this stream although it is redirected.
+            group.leader.getErrorStream().close();
         } catch (IOException e) {
             group.killMembers();
             throw e;

@@ -5,12 +5,16 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,6 +56,19 @@ class ProcessGroupTest {
         assertThat(group.onExit().join()).isEqualTo(7);
         assertThat(directory.resolve("script.log")).hasContent("hello,\n" + directory.toRealPath());
         assertThat(group.pause()).isFalse();
+    }
+
+    @Test
+    void shouldKeepOnePipeForEachProcess() throws IOException {
+        // The first start also starts the watchdog, which has a pipe of its own.
+        try (ProcessGroup _ = startScript(directory, "sleep 300")) {
+            Set<String> earlierPipes = listOpenPipes();
+            try (ProcessGroup _ = startScript(directory, "sleep 300")) {
+                assertThat(listOpenPipes())
+                        .filteredOn(pipe -> !earlierPipes.contains(pipe))
+                        .hasSize(1);
+            }
+        }
     }
 
     @Test
@@ -207,5 +224,20 @@ class ProcessGroupTest {
                         pids.contains(process.pid()) && ProcessStat.EXITED_STATES.indexOf(process.state()) < 0)
                 .map(process -> String.valueOf(process.state()))
                 .collect(Collectors.joining());
+    }
+
+    private static Set<String> listOpenPipes() throws IOException {
+        Set<String> pipes = new HashSet<>();
+        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+            for (Path descriptor : descriptors) {
+                try {
+                    pipes.add(Files.readSymbolicLink(descriptor).toString());
+                } catch (NoSuchFileException _) {
+                    // Another thread has closed it.
+                }
+            }
+        }
+        pipes.removeIf(target -> !target.startsWith("pipe:"));
+        return pipes;
     }
 }
