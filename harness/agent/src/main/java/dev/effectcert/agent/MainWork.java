@@ -47,10 +47,10 @@ final class MainWork implements TaskWork {
     @Override
     public WorkReport runItem(WorkItem item) {
         requirePowerLossSupport();
+        boolean isAbandoned = false;
         for (Phase phase : PHASES) {
-            // A single member has no other to wait for. The coordinator still says when its machine is free for the
-            // load.
-            if (context.share().agents().size() > 1 || phase == Phase.LOAD) {
+            // A single member has no other to wait for. The coordinator still says when its machine is free for the load.
+            if (!isAbandoned && (context.share().agents().size() > 1 || phase == Phase.LOAD)) {
                 Waits.runBlocking(this::awaitPermission);
             }
             if (phase == Phase.SCENARIOS && context.plan().hasOnlyScenarios()) {
@@ -59,10 +59,15 @@ final class MainWork implements TaskWork {
                 usage.setAwaitingScenarios(false);
             }
             runner.runPhase(phase);
-            countPhase();
+            isAbandoned |= phase == Phase.CONTROLS && runner.hasFailedControls();
+            // Cells start after the controls. If those have failed, the report must come first, and no later phase has work.
+            if (!isAbandoned) {
+                setPhaseCount(PHASES.indexOf(phase) + 1);
+            }
         }
         usage.close();
-        return new WorkReport(false, true, List.of());
+        setPhaseCount(PHASES.size());
+        return new WorkReport(false, true, List.of(), isAbandoned);
     }
 
     @Override
@@ -133,7 +138,7 @@ final class MainWork implements TaskWork {
         }
     }
 
-    private synchronized void countPhase() {
-        phaseCount++;
+    private synchronized void setPhaseCount(int count) {
+        phaseCount = count;
     }
 }

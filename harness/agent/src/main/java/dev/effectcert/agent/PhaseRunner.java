@@ -96,6 +96,12 @@ final class PhaseRunner {
         }
     }
 
+    /** Follows the controls, and returns whether the later phases will be abandoned. */
+    boolean hasFailedControls() {
+        progress.startPhase();
+        return progress.findAbandonCause().isPresent();
+    }
+
     /** Idempotent. */
     void skipRemainingWork() {
         if (!progress.isWorkSkipped()) {
