@@ -49,7 +49,8 @@ final class MainWork implements TaskWork {
         requirePowerLossSupport();
         boolean isAbandoned = false;
         for (Phase phase : PHASES) {
-            // A single member has no other to wait for. The coordinator still says when its machine is free for the load.
+            // A single member has no other to wait for. The coordinator still says when its machine is free for the
+            // load.
             if (!isAbandoned && (context.share().agents().size() > 1 || phase == Phase.LOAD)) {
                 Waits.runBlocking(this::awaitPermission);
             }
@@ -60,7 +61,8 @@ final class MainWork implements TaskWork {
             }
             runner.runPhase(phase);
             isAbandoned |= phase == Phase.CONTROLS && runner.hasFailedControls();
-            // Cells start after the controls. If those have failed, the report must come first, and no later phase has work.
+            // Cells start after the controls. If those have failed, the report must come first, and no later phase has
+            // work.
             if (!isAbandoned) {
                 setPhaseCount(PHASES.indexOf(phase) + 1);
             }

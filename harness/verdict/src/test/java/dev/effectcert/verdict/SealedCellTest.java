@@ -15,6 +15,7 @@ import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
@@ -149,6 +150,14 @@ class SealedCellTest {
         assertThat(run.evaluateSingle(1)).isEqualTo(expectedResult);
         assertThat(run.judgeRun().outcome()).isEqualTo(expectedAlone);
         assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expectedAfterRepetition);
+    }
+
+    @Test
+    void shouldRepeatAnAttemptThatAStallOfTheDiskTouched() {
+        startSingle(run.addCell()).addAgentEvents(new DiskStalled(600_000_000)).endExperiment();
+
+        assertThat(run.evaluateSingle(1)).isEqualTo(ItemResult.INCONCLUSIVE);
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(Outcome.PASS);
     }
 
     @Test

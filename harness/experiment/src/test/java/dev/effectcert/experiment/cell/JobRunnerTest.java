@@ -124,6 +124,20 @@ class JobRunnerTest {
         assertThat(cell.outcomes).hasSize(expectedAttemptCount);
     }
 
+    @Test
+    void shouldGiveAnOptionalPairAtAMessageAllAttempts() {
+        cell.status = Status.POINT_NOT_REACHED;
+        Point message = new Point(Point.Kind.REPLY, 0, "CLAIM ?", Point.Filter.ANY);
+        Experiment pair = RESET.experiment()
+                .withInjections(List.of(
+                        new Injection(message, ActionKind.CRASH_HOST, Release.AT_ONCE),
+                        new Injection(Point.PREVIOUS_FAULT, ActionKind.CRASH_SERVICES, Release.AT_ONCE)));
+
+        runner.runJob(new Job(pair, false, false));
+
+        assertThat(cell.outcomes).hasSize(6);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"LAB_NOISE", "ENGINE_NOISE", "UNFINISHED"})
     void shouldReturnDisturbedJobToTheQueue(Status status) {
