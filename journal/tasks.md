@@ -126,3 +126,11 @@ It knows that the old agents have ended, and so does not wait for their leases.
 A `quick` run on two agents lost the main task and 7 cells to a pause of 28 s, and was then interrupted in its quiet window. The resumed run repeated the main work and 10 of 56 experiments, and passed.
 
 Not done: a main task's services have no machine of their own, unstarted workflows do not move away from a slow agent, and logs are collected only at the end of a run.
+
+## A slow registry during the load
+
+`SlowShardTest` pauses the first shard for 1.5 s of every 2.5 s. Evidence is still stored, but Ratis may elect no leader, since each pause deposes the leader and restarts the followers' timers. Before tasks, the load needed no
+registry. Now a cell that ended in the load needed a write, the loop waited for it, the main task never began its next phase, and `run` gave up after 20 s.
+
+While a write is pending, the loop now repeats its last stored requests every second, with only their phase limits advanced. They keep their sequence, because a higher one would pass for an answer to orders that were not sent.
+A local run waits a minute for the registry.

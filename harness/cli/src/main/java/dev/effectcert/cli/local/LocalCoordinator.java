@@ -28,6 +28,9 @@ import java.util.function.Consumer;
 public final class LocalCoordinator implements AutoCloseable {
     private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(20);
 
+    /** No standby can take over, and a shard that still stores evidence between its pauses may elect no leader. */
+    private static final Duration REGISTRY_TIMEOUT = Duration.ofMinutes(1);
+
     record LocalFiles(String engine, Path buildDirectory, Path outputDirectory) {}
 
     private final LabConfig config;
@@ -62,7 +65,7 @@ public final class LocalCoordinator implements AutoCloseable {
                     .acquireEpoch(startingRegistry.getLease(), "local")
                     .epoch();
             RegistryClient registry =
-                    new RegistryClient(vertx, lab.getCredentials(), config.listRegistryMembers(), OUTAGE_TIMEOUT);
+                    new RegistryClient(vertx, lab.getCredentials(), config.listRegistryMembers(), REGISTRY_TIMEOUT);
             return new LocalCoordinator(
                     config,
                     new CoordinatorContext(vertx, lab.getCredentials(), registry, epoch, OUTAGE_TIMEOUT, signingKey));

@@ -71,7 +71,7 @@ final class AgentTable {
     /** Returns false for a reply that a later one has overtaken, or that follows the agent's removal. */
     boolean acceptReply(String agent, SyncReply reply, long nowNs) {
         AgentEntry entry = entries.get(agent);
-        if (entry == null || (entry.reply != null && entry.reply.sequence() >= reply.sequence())) {
+        if (entry == null || (entry.reply != null && entry.reply.sequence() > reply.sequence())) {
             return false;
         }
         entry.reply = reply;

@@ -114,8 +114,11 @@ final class TaskDriver {
                         && areAll(task, status -> status.quietAccrued().compareTo(minQuiet) >= 0));
     }
 
+    int computePhaseLimit(TaskRecord task) {
+        return countFinishedPhases(task).orElse(0) + (awaitsLoad(task) ? 0 : 1);
+    }
+
     TaskOrder createOrder(TaskRecord task, int memberIndex, boolean skipsWork) {
-        int phaseLimit = countFinishedPhases(task).orElse(0) + (awaitsLoad(task) ? 0 : 1);
         TaskOrder.Goal goal = switch (task.state()) {
             case WORKING -> TaskOrder.Goal.WORK;
             case DRAINING -> quietStatuses.isEmpty() ? TaskOrder.Goal.DRAIN : TaskOrder.Goal.PREPARE;
@@ -128,7 +131,7 @@ final class TaskDriver {
                         ? attempt.item()
                         : new WorkItem(attempt.item().id(), attempt.item().machineCount()))
                 .toList();
-        return new TaskOrder(task.id(), task.members(), memberIndex, items, phaseLimit, skipsWork, goal);
+        return new TaskOrder(task.id(), task.members(), memberIndex, items, computePhaseLimit(task), skipsWork, goal);
     }
 
     private boolean awaitsLoad(TaskRecord task) {

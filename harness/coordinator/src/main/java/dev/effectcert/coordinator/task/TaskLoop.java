@@ -35,6 +35,8 @@ public final class TaskLoop {
     // A longer step shows a pause of this process or of the registry, in which no agent was asked anything.
     private static final long MAX_COUNTED_STEP_NS = Duration.ofMillis(750).toNanos();
 
+    private static final Duration SLOW_WRITE_INTERVAL = Duration.ofSeconds(1);
+
     private final long epoch;
     private final TaskPorts ports;
     private final TaskTable table;
@@ -42,6 +44,9 @@ public final class TaskLoop {
     private final Duration leaseTimeout;
     private final Map<TaskId, TaskDriver> drivers = new HashMap<>();
     private final Set<TaskId> tasksWithPendingCall = new HashSet<>();
+    /** The requests of the last step whose changes were stored. */
+    private final Map<String, SyncRequest> sentRequests = new HashMap<>();
+
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private CompletableFuture<Boolean> nextCommit = new CompletableFuture<>();
     private long sequence;
@@ -106,7 +111,12 @@ public final class TaskLoop {
                     advanceTable();
                     // Replies can change the table during the write, so the calls are fixed before it.
                     List<Runnable> calls = listCalls();
-                    return ports.storeRecords(table.takeChanges()).thenRun(() -> calls.forEach(Runnable::run));
+                    CompletableFuture<?> write = ports.storeRecords(table.takeChanges());
+                    advancePhasesDuring(write);
+                    return write.thenRun(() -> {
+                        sentRequests.clear();
+                        calls.forEach(Runnable::run);
+                    });
                 })
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
@@ -117,6 +127,36 @@ public final class TaskLoop {
                                 .forEach(future -> future.completeExceptionally(failure));
                     }
                 });
+    }
+
+    /**
+     * Phases are not stored, so main work need not wait for a slow registry. The repeated requests keep their sequence, and so no
+     * reply can answer an order of the step that {@code write} belongs to.
+     */
+    private void advancePhasesDuring(CompletableFuture<?> write) {
+        if (write.isDone()) {
+            return;
+        }
+        ports.scheduleStep(SLOW_WRITE_INTERVAL, () -> {
+            if (!write.isDone()) {
+                sentRequests.forEach((agent, request) -> sendRequest(
+                        agent,
+                        new SyncRequest(
+                                epoch,
+                                request.sequence(),
+                                request.orders().stream()
+                                        .map(this::updatePhaseLimit)
+                                        .toList())));
+                advancePhasesDuring(write);
+            }
+        });
+    }
+
+    private TaskOrder updatePhaseLimit(TaskOrder order) {
+        TaskDriver driver = drivers.get(order.id());
+        return driver == null
+                ? order
+                : order.withPhaseLimit(driver.computePhaseLimit(table.getUnjudgedTask(order.id())));
     }
 
     private void advanceTable() {
@@ -213,16 +253,21 @@ public final class TaskLoop {
         for (String agent : isIdleStep ? List.<String>of() : agents.listAgents()) {
             SyncRequest request = new SyncRequest(epoch, sequence, ordersByAgent.getOrDefault(agent, List.of()));
             calls.add(() -> {
-                var _ = ports.syncAgent(agent, request).whenComplete((reply, failure) -> {
-                    if (failure == null) {
-                        acceptReply(agent, reply);
-                    } else if (!(failure instanceof CancellationException)) {
-                        agents.recordFailedCall(agent);
-                    }
-                });
+                sentRequests.put(agent, request);
+                sendRequest(agent, request);
             });
         }
         return calls;
+    }
+
+    private void sendRequest(String agent, SyncRequest request) {
+        var _ = ports.syncAgent(agent, request).whenComplete((reply, failure) -> {
+            if (failure == null) {
+                acceptReply(agent, reply);
+            } else if (!(failure instanceof CancellationException)) {
+                agents.recordFailedCall(agent);
+            }
+        });
     }
 
     /** The seals are stored before the judge reads them, because a second fence may end a stream elsewhere. */

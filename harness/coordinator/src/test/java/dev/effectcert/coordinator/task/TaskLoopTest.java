@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.api.task.SyncReply;
 import dev.effectcert.agent.api.task.SyncRequest;
+import dev.effectcert.agent.api.task.TaskOrder;
+import dev.effectcert.agent.api.task.TaskStatus;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.evidence.StreamSeal;
 import java.time.Duration;
@@ -24,6 +26,9 @@ class TaskLoopTest {
             new TaskLoop(1, new TaskPorts.Records(List.of(), List.of()), Duration.ofHours(1), new OneAgentPorts());
     private Runnable nextStep;
     private long nowNs;
+    private final List<SyncRequest> requests = new ArrayList<>();
+    private CompletableFuture<?> nextWrite = CompletableFuture.completedFuture(true);
+    private List<TaskStatus> statuses = List.of();
 
     @Test
     void shouldStoreARunBeforeItsFirstTask() {
@@ -60,6 +65,24 @@ class TaskLoopTest {
         assertThat(writes.getLast().tasks())
                 .extracting(task -> task.id().number())
                 .containsExactly(100);
+    }
+
+    @Test
+    void shouldAdvanceOnlyThePhasesOfMainWorkWhileAWriteIsPending() {
+        startLoop();
+        loop.submitRun(RUN, 0);
+        runSteps();
+        SyncRequest stored = requests.getLast();
+        TaskOrder order = stored.orders().getFirst();
+        nextWrite = new CompletableFuture<>();
+        var _ = loop.updateRun(RUN.runId(), run -> run.withAbort("cancelled"));
+        statuses = List.of(new TaskStatus(order.id(), TaskStatus.Stage.ACTIVE, 1, 0, List.of()));
+
+        runSteps();
+
+        assertThat(order.phaseLimit()).isEqualTo(1);
+        assertThat(requests.getLast())
+                .isEqualTo(new SyncRequest(1, stored.sequence(), List.of(order.withPhaseLimit(2))));
     }
 
     private static ScheduledRun createRun(String runId, Instant submittedAt) {
@@ -105,13 +128,14 @@ class TaskLoopTest {
             if (!records.runs().isEmpty() || !records.tasks().isEmpty()) {
                 writes.add(records);
             }
-            return CompletableFuture.completedFuture(true);
+            return nextWrite;
         }
 
         @Override
         public CompletableFuture<SyncReply> syncAgent(String agent, SyncRequest request) {
+            requests.add(request);
             return CompletableFuture.completedFuture(
-                    new SyncReply(request.sequence(), 1, new AgentCapacity(1, 4), List.of()));
+                    new SyncReply(request.sequence(), 1, new AgentCapacity(1, 4), statuses));
         }
 
         @Override

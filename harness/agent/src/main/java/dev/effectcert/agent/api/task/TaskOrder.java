@@ -17,6 +17,10 @@ public record TaskOrder(
         int phaseLimit,
         boolean skipsWork,
         Goal goal) {
+    public TaskOrder withPhaseLimit(int limit) {
+        return new TaskOrder(id, members, memberIndex, items, limit, skipsWork, goal);
+    }
+
     public enum Goal {
         WORK,
         /** No item follows, and the quiet window begins. Aborts a prepared seal. */
