@@ -39,4 +39,59 @@ In db-scheduler's load, the median second had a median ack of 10 ms and a p99 of
 **db-scheduler's load misses the detection power of 95%.** Of the synthetic duplicates, 92.2%, 91.7% and 90.5% would have failed, and under 0.1% passed. Some host waited for the store during 140 of the load's 458 s, and
 more than 20 hosts in episodes of 58 s in all. Many episodes begin with a fault, so a held host's row locks are one suspect. Others, of 0.3 to 2.9 s, have no fault. They come in bursts, which the pacing cannot prevent. The cause was not found.
 
-**Question for stored runs.** Tasks give a run about 264 streams. With 2,000 such runs stored, on a machine that runs nothing else, do the witness's acks and the idle coordinator stay as cheap as in an empty lab?
+## Eight agents
+
+The lab had eight 8-core agents, three 4-core witnesses and one coordinator, with TLS and a round trip of 3 ms or more. Its network passes through tunnels that use the machines' processors. The agents lost 5% of their time to the hypervisor.
+
+**Question.** With tasks, does DBOS pass within 600 s, and what does one agent at a quarter of its speed cost? One machine cannot show the tunnels' cost or the placement.
+
+It passed with seed 2 and a quiet floor of 10 s on commit d771e6c0, in a harness time of **928 s**; 0.4.0 took 2,786 s. The agents' 32,400 processor seconds give a limit of 505 s. The slow agent was not tried, since no workflow moves away from one yet.
+
+| Stage | Starts at, s | Half done | 90% | Last |
+|---|---|---|---|---|
+| Load | 112 | 534 | 823 | 914 |
+| Experiments | About 40 | 407 | 655 | 683 |
+
+| Machine, during the load | User | Kernel | Network | Disk | Idle | Steal | Engine's services | Hosts | Agent |
+|---|---|---|---|---|---|---|---|---|---|
+| PostgreSQL and 50 hosts | 32% | 33% | 6% | 0% | 18% | 10% | 2.0 cores | 1.6 | 1.9 |
+| 50 hosts | 21% | 17% | 3% | 0% | 54% | 6% | 0.1 | 1.8 | 1.2 |
+| Only cells | 45% | 16% | 1% | 0% | 35% | 2% | 0.2 | 3.3 | 1.1 |
+| A witness | 6% | 13% | 3% | 5% | 69% | 3% | | | |
+
+**The load is the whole tail, and one machine bounds it** at 2,500 effects a second. PostgreSQL gets a quarter of that machine. The three other machines with hosts idle half of the time and start no experiment, and the four with cells
+are idle from 683 s on. What stands in the way, in order:
+
+1. The services share their machine with hosts, because the faults of the services are anchored in host group 0.
+2. The agent there uses 1.9 cores. In a sample of the earlier run, 0.9 of them were the sandbox's resource monitors, with 2,500 processes.
+3. Hosts fill the fewest machines, so half of the lab carries none.
+
+An earlier run, on 2e4de941, was cancelled in its load at 1,650 effects a second. Three changes lie between the two, and their gains were not measured apart: no cell starts beside the services, the tunnels share connections, and the slowest races are spread
+over the host groups. The load began at 219 s before, and at 112 s after.
+
+## Twenty runs at once
+
+**Question.** With twenty different builds at once on those agents, half of them broken, does each get its true verdict, and how busy do the agents stay? One machine fits two or three such runs.
+
+On 2e4de941, all ran the whole of `thorough` with seed 1, as one team: 18 small engines with a defect of production or its fix, BullMQ on Sentinel, and db-scheduler with asynchronous commits. The last ended after 25 minutes.
+
+| Expected, model-labelled | Runs | Got |
+|---|---|---|
+| `fail` | 12 | 12 |
+| `pass` | 8 | 7. One was `blocked`, since its restarted hosts send other requests than the traced ones. [Traces on restarted hosts](upgrades.md) fix that, as a 15% sample showed |
+
+The agents were 33% idle and lost 6% to the hypervisor, and the agent process used 21%. A run started 200 to 420 cells for its 1,300 to 3,200 experiments, so starts and quiet windows are a large share. Runs of one team go one after another, and one that
+waits for cells shows the stage `starting`. At this profile's 4,000 effects, the replicated engines' loads convict little: for one, only 35% of the concurrent synthetic duplicates would have failed, and 10% passed.
+
+## Stored runs
+
+**Question.** Tasks give a run about 264 streams. With 2,000 such runs stored, on an 8-core machine that runs nothing else, do the witness's acks and the idle coordinator stay as cheap as in an empty lab?
+
+| `benchmarks/lab/stored_runs.py`, alternating, at 30,000 effects a second | Empty | 528,000 streams |
+|---|---|---|
+| Ack p99, ms | 5.6, 13.7, 5.8 | 24.9, 3.9, 6.2 |
+| Ack median, ms | 1.5, 3.3, 1.6 | 1.4, 1.4, 2.1 |
+| From a witness's start until it is current, s | 4 | 220 to 243 |
+
+The medians of the p99 differ by 7%, but the runs scatter by far more, so this does not establish the 20%. The idle coordinator used 0.037 cores; the registry listed the 2,000 runs but not the linked streams, so that is a lower bound.
+**A restart is the real cost:** each witness had 1.6 million files, and needed four minutes.
