@@ -66,7 +66,7 @@ are idle from 683 s on. What stands in the way, in order:
 2. The agent there uses 1.9 cores. In a sample of the earlier run, 0.9 of them were the sandbox's resource monitors, with 2,500 processes.
 3. Hosts fill the fewest machines, so half of the lab carries none.
 
-An earlier run, on 2e4de941, was cancelled in its load at 1,650 effects a second. Three changes lie between the two, and their gains were not measured apart: no cell starts beside the services, the tunnels share connections, and the slowest races are spread
+An earlier run, on 2e4de941, was cancelled in its load at 1,650 effects a second. Three changes between the two aimed at speed, and their gains were not measured apart: no cell starts beside the services, the tunnels share connections, and the slowest races are spread
 over the host groups. The load began at 219 s before, and at 112 s after.
 
 ## Twenty runs at once
@@ -77,8 +77,8 @@ On 2e4de941, all ran the whole of `thorough` with seed 1, as one team: 18 small 
 
 | Expected, model-labelled | Runs | Got |
 |---|---|---|
-| `fail` | 12 | 12 |
-| `pass` | 8 | 7. One was `blocked`, since its restarted hosts send other requests than the traced ones. [Traces on restarted hosts](upgrades.md) fix that, as a 15% sample showed |
+| `fail` | 11 | 11 |
+| `pass` | 9 | 8. One was `blocked`, since its restarted hosts send other requests than the traced ones. [Traces on restarted hosts](upgrades.md) fix that, as a 15% sample showed |
 
 The agents were 33% idle and lost 6% to the hypervisor, and the agent process used 21%. A run started 200 to 420 cells for its 1,300 to 3,200 experiments, so starts and quiet windows are a large share. Runs of one team go one after another, and one that
 waits for cells shows the stage `starting`. At this profile's 4,000 effects, the replicated engines' loads convict little: for one, only 35% of the concurrent synthetic duplicates would have failed, and 10% passed.
