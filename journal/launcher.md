@@ -37,3 +37,9 @@ A first comparison sampled processor time after a fixed 6 s and showed little ga
 a node that starts sooner goes on to other work, such as the registry's election.
 
 A cache that is trained on the first phases of a run was adopted later; see [run speed](run-speed.md).
+
+## Machine code in the AOT cache
+
+An agent crashed with SIGILL in an `AdapterBlob`, 50 s into a run on a processor without AVX-512. Its distribution had been built on one with it, and JDK 25.0.3 stores call adapters in the cache without checking
+the processor when it loads them. The release archive ships these caches. `-XX:-AOTAdapterCaching` keeps the code out. With the option, the JVM's log shows that it loads none; the crash itself was not provoked again.
+The run continued, since a local run restarts its agent and repeats its tasks.
