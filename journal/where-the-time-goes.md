@@ -39,6 +39,12 @@ In db-scheduler's load, the median second had a median ack of 10 ms and a p99 of
 **db-scheduler's load misses the detection power of 95%.** Of the synthetic duplicates, 92.2%, 91.7% and 90.5% would have failed, and under 0.1% passed. Some host waited for the store during 140 of the load's 458 s, and
 more than 20 hosts in episodes of 58 s in all. Many episodes begin with a fault, so a held host's row locks are one suspect. Others, of 0.3 to 2.9 s, have no fault. They come in bursts, which the pacing cannot prevent. The cause was not found.
 
+A second run of db-scheduler, on d771e6c0, had the same power: 92.4%, 92.0% and 91.1%. It reached no true verdict, because its agent crashed five times on [machine code for another processor](launcher.md#machine-code-in-the-aot-cache). That showed three things:
+
+- On one machine no cell seals before the queue is empty, so one crash cost all of about 1,900 experiments.
+- The crashed agents' data directories stayed, and filled the disk.
+- After six losses of one item the run was aborted, and its verdict was `blocked` as `work-skipped`. The record of the skipping replaces the findings about missing work, whoever caused it.
+
 ## Eight agents
 
 The lab had eight 8-core agents, three 4-core witnesses and one coordinator, with TLS and a round trip of 3 ms or more. Its network passes through tunnels that use the machines' processors. The agents lost 5% of their time to the hypervisor.

@@ -20,6 +20,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
+import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
@@ -60,6 +61,16 @@ class LostCellTest {
 
         run.getTask(LOST_TASK).removeStream(new StreamId(0, 0, 0));
         assertThat(run.judgeRun().outcome()).as("with a missing stream").isEqualTo(Outcome.RUNNER_BLOCKED);
+    }
+
+    /** Six losses abort a run, which makes its other tasks skip their work. The outcome should be runner_blocked. */
+    @Test
+    void knownIssueRunThatItsLossesAbortIsBlocked() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        startSingle(lostCell).endExperiment().addAgentEvents(new HarnessFailed("the disk is full"));
+        run.addCell().addAgentEvents(new RemainingWorkSkipped());
+
+        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.BLOCKED);
     }
 
     @Test
