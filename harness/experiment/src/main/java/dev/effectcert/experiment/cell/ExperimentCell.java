@@ -18,6 +18,16 @@ interface ExperimentCell {
     /** Runs an experiment on the hosts as they are, so that they keep what earlier faults left in their memory. */
     JobResult restageJob(Job job);
 
+    /** Runs two or more {@code jobs} with shared faults, in one or more rounds. First restarts the hosts that may have stale connections. */
+    default void runBatch(List<Job> jobs) {
+        jobs.forEach(this::runJob);
+    }
+
+    /** Is to {@link #runBatch} what {@link #restageJob} is to {@link #runJob}. */
+    default void restageBatch(List<Job> jobs) {
+        jobs.forEach(this::restageJob);
+    }
+
     /** Returns whether a further job may run. */
     boolean isReusable();
 
