@@ -95,6 +95,46 @@ class OfflineCommandsTest {
                 .doesNotContain("does not show");
     }
 
+    @Test
+    void shouldVerifyCertificateWithoutItsDirectory(@TempDir Path customerDirectory) throws IOException {
+        String keyOption = "--public-key=" + directory.resolve("public-key.pem");
+        String pem = Files.readString(directory.resolve("certificate.signed"));
+        directory = Files.writeString(customerDirectory.resolve("mailed.txt"), "\uFEFF" + pem.replace("\n", "\r\n"));
+
+        assertThat(runCommand(0, "verify", keyOption))
+                .startsWith("Verified: the given key signed")
+                .contains(
+                        "Not checked: the evidence",
+                        "Outcome:  runner_blocked. The build is NOT CERTIFIED",
+                        "sha256:0",
+                        "Not tested:");
+        assertThat(runCommand(1, "verify", UNAUTHENTICATED))
+                .startsWith("NOT VERIFIED")
+                .contains("--public-key");
+    }
+
+    @Test
+    void shouldRejectAlteredCertificateAndAnotherKey() throws IOException {
+        Path keyFile = directory.resolve("public-key.pem");
+        Path otherKeyFile = Files.writeString(
+                directory.resolve("other.pem"),
+                SigningKey.generate().getVerificationKey().encodePem());
+        String json = Files.readString(directory.resolve("certificate.json"));
+        directory = directory.resolve("certificate.signed");
+        String pem = Files.readString(directory);
+        assertThat(runCommand(1, "verify", "--public-key=" + otherKeyFile)).contains("NOT VERIFIED", "another key");
+
+        String forged = Base64.getEncoder()
+                .encodeToString(json.replace("runner_blocked", "pass").getBytes(StandardCharsets.UTF_8));
+        Files.writeString(directory, pem.replaceFirst("\n[^-]+", "\n" + forged + "\n"));
+        assertThat(runCommand(1, "verify", "--public-key=" + keyFile))
+                .contains("NOT VERIFIED", "was altered")
+                .doesNotContain("Outcome");
+
+        Files.writeString(directory, pem.substring(0, pem.length() / 2));
+        assertThat(runCommand(1, "verify", "--public-key=" + keyFile)).contains("NOT VERIFIED", "expected a PEM block");
+    }
+
     /** A key that no lab owns has signed the directory. */
     @Test
     void shouldExit1UnlessAKeyIsGivenOrAnySignerIsAccepted() {
@@ -196,6 +236,7 @@ class OfflineCommandsTest {
         byte[] certificate = "{\"formatVersion\": 1, \"rulesVersion\": 99, \"fileDigests\": {}, \"newField\": 1}"
                 .getBytes(StandardCharsets.UTF_8);
         Files.write(directory.resolve("certificate.json"), certificate);
+        Files.delete(directory.resolve("certificate.signed"));
         assertThat(runCommand(1, "verify", UNAUTHENTICATED)).contains("signature is invalid");
 
         Signature signature = Signature.getInstance("Ed25519");

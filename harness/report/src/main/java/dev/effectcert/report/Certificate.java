@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param declarations null before version 0.5.0
  * @param run the build digest, the seed, the harness version and every setting but environment values and arguments
  */
-record Certificate(
+public record Certificate(
         int formatVersion,
         int rulesVersion,
         Outcome outcome,

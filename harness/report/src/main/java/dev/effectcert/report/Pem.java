@@ -9,14 +9,14 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The PEM text of keys. The JDK's own encoder is a preview API in Java 25. */
+/** The PEM text of keys and certificates. The JDK's own encoder is a preview API in Java 25. */
 final class Pem {
+    private static final Base64.Encoder ENCODER = Base64.getMimeEncoder(64, new byte[] {'\n'});
+
     private Pem() {}
 
-    /** An Ed25519 key fits on one line. */
     static String encodeBlock(String label, byte[] der) {
-        return "-----BEGIN " + label + "-----\n" + Base64.getEncoder().encodeToString(der) + "\n-----END " + label
-                + "-----\n";
+        return "-----BEGIN " + label + "-----\n" + ENCODER.encodeToString(der) + "\n-----END " + label + "-----\n";
     }
 
     static byte[] readBlock(Path file, String label) throws IOException {

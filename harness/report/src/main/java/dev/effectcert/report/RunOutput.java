@@ -107,7 +107,10 @@ public final class RunOutput {
         byte[] certificate =
                 Certificate.create(verdict, evidence.getRun(), fileDigests).encodeJson();
         FileSync.syncPath(Files.write(outputDirectory.resolve(CERTIFICATE_FILE), certificate));
-        FileSync.syncPath(Files.write(outputDirectory.resolve(SIGNATURE_FILE), key.signMessage(certificate)));
+        byte[] signature = key.signMessage(certificate);
+        FileSync.syncPath(Files.write(outputDirectory.resolve(SIGNATURE_FILE), signature));
+        FileSync.syncPath(Files.writeString(
+                outputDirectory.resolve(SignedCertificate.FILE), SignedCertificate.encodePem(certificate, signature)));
         Files.move(pendingVerdict, outputDirectory.resolve(VERDICT_FILE), StandardCopyOption.ATOMIC_MOVE);
         FileSync.syncPath(outputDirectory);
     }

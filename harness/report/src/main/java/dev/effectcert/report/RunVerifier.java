@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,12 @@ public final class RunVerifier {
         if (!key.verifySignature(certificate, readFile(RunOutput.SIGNATURE_FILE))) {
             throw new InvalidInputException("the signature is invalid: %s or %s was altered, or another key signed it"
                     .formatted(RunOutput.CERTIFICATE_FILE, RunOutput.SIGNATURE_FILE));
+        }
+        // Earlier releases did not write this copy.
+        Path copy = directory.resolve(SignedCertificate.FILE);
+        if (Files.exists(copy) && !Arrays.equals(SignedCertificate.readVerifiedJson(copy, key), certificate)) {
+            problems.add("%s contains another certificate than %s"
+                    .formatted(SignedCertificate.FILE, RunOutput.CERTIFICATE_FILE));
         }
         return Certificate.decodeJson(certificate);
     }

@@ -120,7 +120,7 @@ class RunVerifierTest {
             throws IOException {
         Path file = directory.resolve("certificate.json");
         Files.writeString(file, Files.readString(file).replace(target, replacement));
-        Files.write(directory.resolve("certificate.sig"), SampleRun.KEY.signMessage(Files.readAllBytes(file)));
+        signCertificate(file);
 
         assertThat(listProblems()).singleElement().asString().contains(expectedProblem);
     }
@@ -130,9 +130,19 @@ class RunVerifierTest {
         Path file = directory.resolve("certificate.json");
         Files.writeString(
                 file, Files.readString(file).replace("\"claimsAhead\",", "\"claimsAhead\", \"value\": \"true\","));
-        Files.write(directory.resolve("certificate.sig"), SampleRun.KEY.signMessage(Files.readAllBytes(file)));
+        signCertificate(file);
 
         assertThat(listProblems()).singleElement().asString().contains("settings that differ from the evidence");
+    }
+
+    @Test
+    void shouldRejectSignedCopyOfAnotherCertificate() throws IOException {
+        byte[] other = {'{', '}'};
+        Files.writeString(
+                directory.resolve("certificate.signed"),
+                SignedCertificate.encodePem(other, SampleRun.KEY.signMessage(other)));
+
+        assertThat(listProblems()).singleElement().asString().contains("contains another certificate");
     }
 
     @Test
@@ -142,7 +152,7 @@ class RunVerifierTest {
 
         Path file = directory.resolve("certificate.json");
         Files.writeString(file, Files.readString(file).replace(verdict.evidenceDigest(), Sha256.digestFile(index)));
-        Files.write(directory.resolve("certificate.sig"), SampleRun.KEY.signMessage(Files.readAllBytes(file)));
+        signCertificate(file);
 
         assertThat(RunVerifier.verifyDirectory(directory, null).isUnsupported()).isTrue();
         assertThat(listProblems()).singleElement().asString().contains("seals.json has formatVersion 99");
@@ -153,5 +163,12 @@ class RunVerifierTest {
         assertThat(result.verdict()).isNull();
 
         return result.problems();
+    }
+
+    private void signCertificate(Path file) throws IOException {
+        byte[] certificate = Files.readAllBytes(file);
+        byte[] signature = SampleRun.KEY.signMessage(certificate);
+        Files.write(directory.resolve("certificate.sig"), signature);
+        Files.writeString(directory.resolve("certificate.signed"), SignedCertificate.encodePem(certificate, signature));
     }
 }

@@ -3,11 +3,15 @@ package dev.effectcert.cli.offline;
 import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.Installation;
 import dev.effectcert.cli.terminal.TerminalText;
+import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.protocol.UnsupportedVersionException;
 import dev.effectcert.report.RunVerifier;
+import dev.effectcert.report.SignedCertificate;
 import dev.effectcert.report.VerificationKey;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -18,29 +22,53 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "verify",
         description =
-                "Checks a run's signature and evidence offline, and judges it again. Exits 0 if all is intact and the given key signed it, whatever the outcome; 1 if not; 2 if it needs a newer harness version.")
+                "Checks a run's signature and evidence offline, and judges it again; or checks only the signature of a certificate.signed. Exits 0 if all is intact and the given key signed it, whatever the outcome; 1 if not; 2 if it needs a newer harness version.")
 public final class VerifyCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "DIR", description = "The output directory of a run.")
-    Path outputDirectory = Path.of("");
+    @Parameters(paramLabel = "PATH", description = "The output directory of a run, or its file certificate.signed.")
+    Path path = Path.of("");
 
     @Option(
             names = "--public-key",
             paramLabel = "FILE",
-            description = "The signer's Ed25519 public key as PEM, from a source other than DIR.")
+            description = "The signer's Ed25519 public key as PEM, from a source other than PATH.")
     @Nullable
     Path publicKeyFile;
 
     @Option(
             names = "--allow-unauthenticated",
             description =
-                    "Without --public-key, accepts the key in DIR. That detects damage, but does not show who signed.")
+                    "Without --public-key, accepts the key in the directory. That detects damage, but does not show who signed.")
     boolean allowsUnauthenticated;
 
     @Override
     public Integer call() throws IOException {
+        return Files.isRegularFile(path) ? verifyCertificate() : verifyDirectory();
+    }
+
+    private int verifyCertificate() throws IOException {
+        if (publicKeyFile == null) {
+            printLine("NOT VERIFIED: a certificate contains no key, so pass --public-key FILE with the signer's key.");
+            return ExitCodes.FAIL;
+        }
+        VerificationKey key = VerificationKey.load(publicKeyFile);
+        try {
+            CertificateText.describeCertificate(SignedCertificate.readVerified(path, key))
+                    .forEach(VerifyCommand::printLine);
+            printLine("Key:      " + key.getFingerprint());
+            return ExitCodes.PASS;
+        } catch (UnsupportedVersionException e) {
+            printLine("NOT SUPPORTED: the signature is valid, but " + e.getMessage());
+            return ExitCodes.BLOCKED;
+        } catch (InvalidInputException e) {
+            printLine("NOT VERIFIED: " + e.getMessage());
+            return ExitCodes.FAIL;
+        }
+    }
+
+    private int verifyDirectory() throws IOException {
         boolean isSignerAccepted = publicKeyFile != null || allowsUnauthenticated;
-        RunVerifier.Result result = RunVerifier.verifyDirectory(
-                outputDirectory, publicKeyFile == null ? null : VerificationKey.load(publicKeyFile));
+        RunVerifier.Result result =
+                RunVerifier.verifyDirectory(path, publicKeyFile == null ? null : VerificationKey.load(publicKeyFile));
         Verdict verdict = result.verdict();
         if (verdict == null) {
             printLine(
