@@ -20,6 +20,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
+import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.experiment.ActionKind;
@@ -63,12 +64,34 @@ class LostCellTest {
         assertThat(run.judgeRun().outcome()).as("with a missing stream").isEqualTo(Outcome.RUNNER_BLOCKED);
     }
 
-    /** Six losses abort a run, which makes its other tasks skip their work. The outcome should be runner_blocked. */
+    /** Six losses abort a run, which makes its other tasks skip their work. */
     @Test
-    void knownIssueRunThatItsLossesAbortIsBlocked() {
+    void shouldBlameTheLabForARunThatItsLossesAbort() {
         startRun(Guarantee.EXACTLY_ONCE);
         startSingle(lostCell).endExperiment().addAgentEvents(new HarnessFailed("the disk is full"));
         run.addCell().addAgentEvents(new RemainingWorkSkipped());
+
+        Verdict verdict = run.judgeRun();
+        assertThat(verdict.outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+        assertThat(verdict.getResult(Requirement.EVIDENCE_COMPLETE).reason()).isEqualTo(Reason.HARNESS_FAILED);
+    }
+
+    @Test
+    void shouldNotBlameTheLabForWorkThatWasSkippedAfterAViolation() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        startSingle(lostCell).endExperiment().addAgentEvents(new HarnessFailed("the disk is full"));
+        startSingle(run.addCell()).sendEffect(B, "second").endExperiment().addAgentEvents(new RemainingWorkSkipped());
+
+        Verdict verdict = run.judgeRun();
+        assertThat(verdict.outcome()).isEqualTo(Outcome.FAIL);
+        assertThat(verdict.getResult(Requirement.EVIDENCE_COMPLETE).status()).isEqualTo(Status.MET);
+    }
+
+    @Test
+    void shouldNotBlameTheLabForWorkThatWasSkippedAfterAnExceededLimit() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        startSingle(lostCell).endExperiment().addAgentEvents(new RemainingWorkSkipped());
+        run.addCell().addAgentEvents(new LimitExceeded("threads", "the limit is 1, and the usage reached 2"));
 
         assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.BLOCKED);
     }

@@ -140,6 +140,10 @@ public final class ResultTable {
         skippedWork = skippedWork.or(() -> other.skippedWork);
     }
 
+    public boolean hasSkippedWork() {
+        return skippedWork.isPresent();
+    }
+
     /** Takes over a long stall of the harness from {@code other}, the table of a task whose failure it may have caused. */
     public void adoptStall(ResultTable other) {
         harnessStall = harnessStall.or(() -> other.harnessStall);

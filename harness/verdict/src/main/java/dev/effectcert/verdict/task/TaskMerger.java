@@ -124,6 +124,15 @@ public final class TaskMerger {
                     .filter(task -> task.getMain() == null && task.getState() == State.LOST)
                     .findFirst()
                     .ifPresent(this::addEvidenceFindings);
+        } else if (results.hasSkippedWork()
+                && tasks.stream()
+                        .noneMatch(task ->
+                                task.hasEngineFailed() || task.findViolation().isPresent())) {
+            // Nothing on record blames the engine, and repeated losses abort a run. An abort also fences healthy tasks.
+            otherTasks.reversed().stream()
+                    .filter(task -> task.getState() == State.LOST)
+                    .min(Comparator.comparing(task -> task.getResults().hasSkippedWork()))
+                    .ifPresent(this::addEvidenceFindings);
         }
     }
 
