@@ -3,7 +3,6 @@ package dev.effectcert.coordinator;
 import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.protocol.config.Durations;
 import dev.effectcert.registry.RunRegistration;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,9 +18,6 @@ final class RunTasks {
 
     // A restored registry has forgotten the last numbers of an execution, so each has a range of its own.
     private static final int TASK_NUMBERS_PER_EXECUTION = 100_000;
-
-    // Long enough for an agent's restart on a busy machine.
-    private static final int OUTAGE_TIMEOUTS_WITHOUT_AGENT = 3;
 
     private final TaskCoordinator coordinator;
     private final TaskStore store;
@@ -96,15 +92,17 @@ final class RunTasks {
             coordinator.updateRun(runId, run -> run.withAbort(UPGRADE));
         }
         try {
-            Duration idleTime = Duration.ZERO;
+            IdleTimer idleTimer = new IdleTimer(coordinator.getContext().outageTimeout());
             while (!hasEnded()) {
                 coordinator.checkLoop();
                 ScheduledRun run = store.findRun(runId).orElseThrow();
                 List<TaskRecord> tasks = store.listTasks(runId);
-                boolean isIdle = tasks.stream().allMatch(task -> task.state() == TaskRecord.State.JUDGED);
-                idleTime = isIdle ? idleTime.plus(POLL_INTERVAL) : Duration.ZERO;
+                idleTimer.addInterval(
+                        POLL_INTERVAL,
+                        tasks.stream().anyMatch(task -> task.state() != TaskRecord.State.JUDGED),
+                        coordinator.hasBusyAgent());
                 reporter.reportTasks(run, tasks, coordinator::listStatuses, judge.followTasks(tasks));
-                steerRun(run, idleTime, calls.findProblem());
+                steerRun(run, idleTimer, calls.findProblem());
                 Thread.sleep(POLL_INTERVAL);
             }
         } finally {
@@ -127,21 +125,16 @@ final class RunTasks {
                         registration, plan, files, coordinator.getContext().outageTimeout());
     }
 
-    private void steerRun(ScheduledRun run, Duration idleTime, Optional<String> witnessProblem) {
-        Duration outageTimeout = coordinator.getContext().outageTimeout();
-        Duration idleTimeout = outageTimeout.multipliedBy(OUTAGE_TIMEOUTS_WITHOUT_AGENT);
+    private void steerRun(ScheduledRun run, IdleTimer idleTimer, Optional<String> witnessProblem) {
         if (!run.isAborted() && isCancelled()) {
             coordinator.updateRun(runId, current -> current.withAbort(CANCELLATION));
         } else if (!run.skipsWork() && (isSkipRequested || judge.isHopeless())) {
             coordinator.updateRun(runId, ScheduledRun::withSkippedWork);
-        } else if (!files.isInLab() && idleTime.compareTo(idleTimeout) > 0) {
-            coordinator.updateRun(
-                    runId,
-                    current -> current.withAbort("no agent took a task within " + Durations.format(idleTimeout)));
+        } else if (!files.isInLab()) {
+            idleTimer
+                    .findAbortCause()
+                    .ifPresent(cause -> coordinator.updateRun(runId, current -> current.withAbort(cause)));
         }
-        files.recordProblem(
-                idleTime.compareTo(outageTimeout) > 0
-                        ? Optional.of("no healthy agent has room for the run's next task")
-                        : witnessProblem);
+        files.recordProblem(idleTimer.findProblem().or(() -> witnessProblem));
     }
 }

@@ -158,6 +158,13 @@ public final class TaskCoordinator implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns whether an agent that has replied within its lease has a task of any run. */
+    boolean hasBusyAgent() {
+        return connections.values().stream()
+                .anyMatch(connection -> !connection.listStatuses().isEmpty()
+                        && connection.measureSilence().compareTo(context.outageTimeout()) < 0);
+    }
+
     /** Returns how much longer {@code agent} may stay silent before it counts as lost. */
     Duration measureRemainingLease(Address agent) {
         return context.outageTimeout().minus(getConnection(agent.toString()).measureSilence());

@@ -41,7 +41,8 @@ record TrialRunner(List<Long> seeds, Path outputDirectory, boolean keepsAllOutpu
         }
         Path labDirectory = Files.createDirectory(outputDirectory.resolve(OutputDirectories.LAB_DIRECTORY));
         Path logDirectory = Files.createDirectory(outputDirectory.resolve(RunExecution.LOG_DIRECTORY));
-        LabSize size = ExperimentReplay.LAB_SIZE;
+        // The agent's limit applies to the cells of all its runs.
+        LabSize size = ExperimentReplay.LAB_SIZE.withMaxCellCount(parallelism);
         List<Trial> trials;
         try (LocalLab lab = new LocalLab(labDirectory, logDirectory, size);
                 LocalCoordinator coordinator =
