@@ -72,6 +72,7 @@ public final class AgentServer implements AutoCloseable {
         this.installedFiles = installedFiles;
         this.limits = limits;
         this.dataDirectory = Uncheck.apply(Files::createDirectories, dataDirectory);
+        TaskDirectories.deleteAbandonedData(dataDirectory);
         server = new JsonServer(vertx, credentials, address);
         CellCapacity capacity = new CellCapacity(
                 Objects.requireNonNullElse(

@@ -19,14 +19,18 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.Uncheck;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The directories of one run on this agent, which outlast the agent's process. A main task has {@code task-N}. Cells share {@code
  * cells-N}, to which the {@code task-N} of each is a link.
  */
 record TaskDirectories(Path root) {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskDirectories.class);
     private static final Pattern CELL_LOG = Pattern.compile("cell-(\\d{1,9})-.*", Pattern.DOTALL);
-    private static final Pattern LOG_PATH = Pattern.compile("((?:task|cells)-\\d+)/(.+)", Pattern.DOTALL);
+    private static final Pattern WORKSPACE_NAME = Pattern.compile("(?:task|cells)-\\d+");
+    private static final Pattern LOG_PATH = Pattern.compile("(" + WORKSPACE_NAME + ")/(.+)", Pattern.DOTALL);
 
     static TaskDirectories locateRun(Path dataDirectory, String runId) {
         if (!runId.matches("[A-Za-z0-9-]{1,128}")) {
@@ -34,6 +38,23 @@ record TaskDirectories(Path root) {
                     422, "runId must be 1 to 128 letters, digits or hyphens, got '" + runId + "'");
         }
         return new TaskDirectories(dataDirectory.resolve(runId));
+    }
+
+    /** Deletes all but the logs of every task below {@code dataDirectory}, as a crash of the agent leaves them. No task may be running. */
+    static void deleteAbandonedData(Path dataDirectory) {
+        for (Path runRoot : listDirectories(dataDirectory)) {
+            for (Path workspace : listDirectories(runRoot)) {
+                try {
+                    if (WORKSPACE_NAME
+                            .matcher(workspace.getFileName().toString())
+                            .matches()) {
+                        new RunDirectory(workspace).deleteData();
+                    }
+                } catch (IOException | UncheckedIOException e) {
+                    LOG.warn("Cannot delete the data in {}", workspace, e);
+                }
+            }
+        }
     }
 
     /** Throws if any process of this agent has had the task, since a second would write its streams again from sequence 0. */
@@ -57,7 +78,7 @@ record TaskDirectories(Path root) {
         }
         Map<String, Long> files = new TreeMap<>();
         List<String> omissions = new ArrayList<>();
-        for (Path workspace : listWorkspaces()) {
+        for (Path workspace : listDirectories(root)) {
             LogListing logs = new RunDirectory(workspace).listLogs();
             logs.files().forEach((name, size) -> files.put(findOwner(workspace, name) + "/" + name, size));
             omissions.addAll(logs.omissions());
@@ -93,16 +114,16 @@ record TaskDirectories(Path root) {
                 Files.createDirectories(root), PosixFilePermissions.fromString("rwx--x--x"));
     }
 
-    private List<Path> listWorkspaces() {
-        if (Files.notExists(root)) {
+    private static List<Path> listDirectories(Path parent) {
+        if (Files.notExists(parent)) {
             return List.of();
         }
-        try (Stream<Path> entries = Files.list(root)) {
+        try (Stream<Path> entries = Files.list(parent)) {
             return entries.filter(entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS))
                     .sorted()
                     .toList();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot list " + root, e);
+            throw new UncheckedIOException("cannot list " + parent, e);
         }
     }
 

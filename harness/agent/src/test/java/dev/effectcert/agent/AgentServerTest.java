@@ -243,6 +243,27 @@ class AgentServerTest {
         assertThat(failure.message()).contains("FileAlreadyExistsException");
     }
 
+    @Test
+    void shouldDeleteDataButKeepLogsThatACrashLeft() throws Exception {
+        resources.removeLast().close();
+        TaskDirectories directories = TaskDirectories.locateRun(root.resolve("agent"), RUN_ID);
+        List<Path> workspaces = List.of(directories.claimMainTask(0), directories.claimCellWorkspace(1));
+        directories.claimCellTask(1, workspaces.getLast());
+        for (Path workspace : workspaces) {
+            Files.writeString(
+                    Files.createDirectories(workspace.resolve("data/store")).resolve("table"), "rows");
+            Files.writeString(
+                    Files.createDirectories(workspace.resolve("output")).resolve("cell-1-store.log"), "started");
+        }
+
+        startAgent();
+
+        assertThat(workspaces).noneMatch(workspace -> Files.exists(workspace.resolve("data")));
+        client.downloadLogs(RUN_ID, root.resolve("logs"));
+        assertThat(root.resolve("logs/task-0/cell-1-store.log")).hasContent("started");
+        assertThat(root.resolve("logs/task-1/cell-1-store.log")).hasContent("started");
+    }
+
     /** Each host logs its requests, and starts to listen once {@code startFile} exists. */
     private static String createLoggingManifest(Path startFile) {
         return """
