@@ -163,7 +163,11 @@ public final class AgentServer implements AutoCloseable {
     private AgentCapacity measureCapacity() {
         CellCapacity.Offer offer = services.capacity().measureOffer();
         return new AgentCapacity(
-                offer.slotCount(), offer.cellCount(), limits.maxHostCount(), limits.maxMainTaskCount());
+                offer.slotCount(),
+                offer.cellCount(),
+                limits.maxHostCount(),
+                limits.maxMainTaskCount(),
+                offer.slotCountBesideLoad());
     }
 
     private void assignRun(RunAssignment assignment) {

@@ -42,6 +42,7 @@ final class MainWork implements TaskWork {
         runner = new PhaseRunner(context, deployment, proxy, faultLog, hooks);
         tunnels.register(proxy);
         usage = agent.capacity().addMainTask();
+        usage.setLoad(context.listOwnHosts().size(), runner::isStartingWorkflows);
     }
 
     @Override

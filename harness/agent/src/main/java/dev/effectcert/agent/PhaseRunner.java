@@ -102,6 +102,11 @@ final class PhaseRunner {
         return progress.findAbandonCause().isPresent();
     }
 
+    /** Thread-safe. */
+    boolean isStartingWorkflows() {
+        return load.isStartingWorkflows();
+    }
+
     /** Idempotent. */
     void skipRemainingWork() {
         if (!progress.isWorkSkipped()) {

@@ -111,6 +111,7 @@ final class TaskSession implements AutoCloseable {
                 plan, assignment.outageTimeout(), work::isTimeCritical, this::failTask, this::passDrainDeadline);
         tasks.startTask(this::monitorTask);
         workspace.addSession(this);
+        LOG.info("Started task {} of run {}", id.number(), id.runId());
     }
 
     TaskWork getWork() {

@@ -7,6 +7,7 @@ import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.Phase;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
@@ -27,12 +28,17 @@ final class ProgressReporter {
     private Progress.Counts mainCounts = RunProgress.STARTING.counts();
     private Progress.Counts totals = RunProgress.STARTING.counts();
     private @Nullable Finding violation;
+    private final int stepCountBeforeLoad;
     private int nextPhaseIndex;
     private boolean isPublished;
 
     ProgressReporter(Plan plan, Consumer<RunProgress> listener) {
         this.plan = plan;
         this.listener = listener;
+        stepCountBeforeLoad = plan.getWorkflows().stream()
+                .takeWhile(workflow -> workflow.purpose() != PlannedWorkflow.Purpose.LOAD)
+                .mapToInt(PlannedWorkflow::stepCount)
+                .sum();
         estimator = new RemainingTimeEstimator(plan.getStepCount(), plan.getTotalQuiet());
     }
 
@@ -98,7 +104,7 @@ final class ProgressReporter {
     }
 
     /** Returns the phase of the main work. Once that has ended, the healing phase lasts as long as the cells have work. */
-    private static Phase selectPhase(
+    private Phase selectPhase(
             ScheduledRun run, List<TaskRecord> leased, List<TaskStatus> mainStatuses, ItemCounts items) {
         if (!items.hasMainWork()) {
             return items.hasCellWork() ? Phase.HEALING : Phase.QUIET;
@@ -107,7 +113,10 @@ final class ProgressReporter {
                 ? mainStatuses.stream().mapToInt(TaskStatus::phaseCount).min().orElse(0)
                 : 0;
         Phase phase = Phase.SEQUENCE.get(Math.min(phaseIndex, Phase.SEQUENCE.indexOf(Phase.HEALING)));
-        return phase == Phase.LOAD && run.loadPolicy() == ScheduledRun.LoadPolicy.AFTER_CELLS && items.hasCellWork()
+        return phase == Phase.LOAD
+                        && run.loadPolicy() == ScheduledRun.LoadPolicy.AFTER_CELLS
+                        && items.hasCellWork()
+                        && mainCounts.effects() <= stepCountBeforeLoad
                 ? Phase.SCENARIOS
                 : phase;
     }

@@ -1,6 +1,5 @@
 package dev.effectcert.cli.local;
 
-import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.cli.daemon.NodeProcesses;
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.coordinator.Placement;
@@ -43,10 +42,7 @@ public final class LocalCoordinator implements AutoCloseable {
         this.context = context;
         agents = LabConfig.listAddresses(config.agents());
         // Preflight has checked that the hosts fit the machine, however they are spread over its agents.
-        tasks = new TaskCoordinator(
-                context,
-                (_, offered) -> new AgentCapacity(
-                        offered.slotCount(), offered.maxTaskCount(), Integer.MAX_VALUE, offered.maxMainTaskCount()));
+        tasks = new TaskCoordinator(context, (_, offered) -> offered.withMaxHostCount(Integer.MAX_VALUE));
         tasks.retainAgents(agents);
         agents.forEach(tasks::addAgent);
         var _ = tasks.startLoop();

@@ -1,5 +1,6 @@
 package dev.effectcert.coordinator.task;
 
+import dev.effectcert.agent.api.task.AgentCapacity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,14 +42,21 @@ final class MachineLoad {
     }
 
     int countFreeSlots(ScheduledRun run) {
-        boolean isPaused = loadingRuns.stream().anyMatch(loading -> switch (loading.loadPolicy()) {
-            case AFTER_CELLS -> false;
-            case PAUSES_OWN_CELLS -> loading.runId().equals(run.runId());
-            case EXCLUSIVE -> true;
-        });
-        return isPaused || !machine.isResponding() || !acceptsRun(run)
-                ? 0
-                : Math.max(0, machine.capacity().slotCount() - workingCellCount);
+        AgentCapacity capacity = machine.capacity();
+        int slotCount = loadingRuns.stream()
+                .mapToInt(loading -> switch (loading.loadPolicy()) {
+                    case AFTER_CELLS -> capacity.slotCount();
+                    case PAUSES_OWN_CELLS ->
+                        loading.runId().equals(run.runId()) ? capacity.slotCountBesideLoad() : capacity.slotCount();
+                    case EXCLUSIVE -> 0;
+                })
+                .min()
+                .orElse(capacity.slotCount());
+        return machine.isResponding() && acceptsRun(run) ? Math.max(0, slotCount - workingCellCount) : 0;
+    }
+
+    boolean hasRoomBesideLoad() {
+        return machine.capacity().slotCountBesideLoad() > 0;
     }
 
     boolean hasRoomForCell() {

@@ -49,7 +49,11 @@ final class RunDemand {
     }
 
     boolean hasWork() {
-        return hasRunningItem || queuedCountsByKind.values().stream().anyMatch(count -> count > 0);
+        return hasRunningItem || hasQueuedItem();
+    }
+
+    boolean hasQueuedItem() {
+        return queuedCountsByKind.values().stream().anyMatch(count -> count > 0);
     }
 
     boolean mayNeedCell(String cellKind) {

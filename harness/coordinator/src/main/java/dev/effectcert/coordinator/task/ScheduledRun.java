@@ -31,9 +31,9 @@ public record ScheduledRun(
 
     /** How the load of the main work and the cells keep from disturbing each other. */
     public enum LoadPolicy {
-        /** The load waits for all of the run's cell items. */
+        /** The load waits for all of the run's cell items. If its machines have room for both, it waits until the last has begun. */
         AFTER_CELLS,
-        /** During the load, its machines begin no cell item of this run. */
+        /** During the load, its machines begin a cell item of this run only if they have room for both. */
         PAUSES_OWN_CELLS,
         /** The load waits for the running items on its machines, which then begin none of any run. */
         EXCLUSIVE

@@ -85,11 +85,15 @@ final class TaskScheduler {
         RunDemand demand = getDemand(mainTask.id().runId());
         return !demand.run.skipsWork()
                 && switch (demand.run.loadPolicy()) {
-                    case AFTER_CELLS -> demand.hasWork();
+                    case AFTER_CELLS -> hasRoomForLoad(mainTask) ? demand.hasQueuedItem() : demand.hasWork();
                     case PAUSES_OWN_CELLS -> false;
                     case EXCLUSIVE ->
                         mainTask.members().stream().anyMatch(member -> agentsWithRunningCell.contains(member.agent()));
                 };
+    }
+
+    private boolean hasRoomForLoad(TaskRecord mainTask) {
+        return mainTask.members().stream().map(loads::get).allMatch(load -> load != null && load.hasRoomBesideLoad());
     }
 
     private void addMainTask(TaskRecord task) {

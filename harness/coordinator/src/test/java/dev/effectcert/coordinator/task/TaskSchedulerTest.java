@@ -61,6 +61,32 @@ class TaskSchedulerTest {
         assertThat(table.listUnjudgedTasks()).hasSize(5).allMatch(task -> task.state() == TaskRecord.State.WORKING);
     }
 
+    @ParameterizedTest
+    @CsvSource({"PAUSES_OWN_CELLS, 3", "EXCLUSIVE, 0"})
+    void shouldFillTheRoomBesideALoadUnlessItIsExclusive(ScheduledRun.LoadPolicy policy, int expectedCellCount) {
+        capacity = new AgentCapacity(4, 4, 8, 2, 3);
+        addRun("run", "red", policy, MAIN);
+        finishedPhaseCount = TaskDriver.LOAD_INDEX;
+
+        scheduleItems();
+
+        assertThat(countRunningCells("run")).isEqualTo(expectedCellCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"39, 39, true", "40, 0, true", "40, 40, false"})
+    void shouldStartTheLoadBesideTheLastScenariosIfTheMachineHasRoom(
+            int slotCount, int slotCountBesideLoad, boolean isWithheld) {
+        capacity = new AgentCapacity(slotCount, 40, 8, 2, slotCountBesideLoad);
+        addRun("run", "red", ScheduledRun.LoadPolicy.AFTER_CELLS, MAIN);
+        finishedPhaseCount = TaskDriver.LOAD_INDEX;
+
+        TaskScheduler scheduler = scheduleItems();
+
+        assertThat(scheduler.withholdsLoad(table.listUnjudgedTasks().getFirst()))
+                .isEqualTo(isWithheld);
+    }
+
     @Test
     void shouldStartMainWorkOnlyWhereItsHostsFit() {
         capacity = new AgentCapacity(4, 4, 15, 2);

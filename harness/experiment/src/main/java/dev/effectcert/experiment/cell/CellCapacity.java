@@ -6,6 +6,7 @@ import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
@@ -33,6 +34,9 @@ public final class CellCapacity {
     private static final double MIN_IDLE_SHARE_FOR_JOB = 0.1;
     // A cell costs memory and polls until its seal, so one is added only if there is lasting room for its work.
     private static final double MIN_MEAN_IDLE_SHARE_FOR_CELL = 0.25;
+    // Below this, the processors have room for the bursts of further starts, even beside a load, which cannot run
+    // again.
+    private static final double SPARE_LOAD_LIMIT = 0.5;
     private static final double IDLE_SHARE_CORE_COUNT = 4;
     private static final double LOAD_SMOOTHING_FACTOR = 0.125;
     // A pause of the agent during one probe must not hold back the cells for long.
@@ -64,8 +68,9 @@ public final class CellCapacity {
      *
      * @param slotCount how many cells may work on items, at least 1
      * @param cellCount how many cells may exist
+     * @param slotCountBesideLoad how many cells may work beside a load, or 0 if the processors have no room for both
      */
-    public record Offer(int slotCount, int cellCount) {}
+    public record Offer(int slotCount, int cellCount, int slotCountBesideLoad) {}
 
     public enum State {
         STARTING,
@@ -117,9 +122,15 @@ public final class CellCapacity {
     /** A main deployment, until its work has ended. */
     public final class MainTask implements AutoCloseable {
         private volatile boolean isAwaitingScenarios;
+        private volatile BooleanSupplier needsAllProcessors = () -> false;
 
         public void setAwaitingScenarios(boolean isAwaiting) {
             isAwaitingScenarios = isAwaiting;
+        }
+
+        /** A load with more hosts than cores leaves them idle only while it has slowed down. Cells would then keep it slow. */
+        public void setLoad(int hostCount, BooleanSupplier isStartingWorkflows) {
+            needsAllProcessors = () -> hostCount > machine.getCoreCount() && isStartingWorkflows.getAsBoolean();
         }
 
         @Override
@@ -179,8 +190,20 @@ public final class CellCapacity {
                 load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) ? (long) busyCount + getMaxStartingCount() : 0,
                 Math.min(getMinBusyCount(), maxCellCount),
                 maxCellCount);
+        int slotCount = Math.max(1, busyLimit - countCells(State.FINISHING));
+        double spareShare = SPARE_LOAD_LIMIT - Math.max(load, meanLoad);
         return new Offer(
-                Math.max(1, busyLimit - countCells(State.FINISHING)), cells.size() + countAdmittedStarts(busyCount));
+                slotCount,
+                cells.size() + countAdmittedStarts(busyCount, spareShare > 0),
+                Math.min(slotCount, countSlotsBesideLoad(spareShare)));
+    }
+
+    /** A job can begin with the start of several hosts, so each further one is charged like a starting cell. */
+    private int countSlotsBesideLoad(double spareShare) {
+        return spareShare <= 0 || mainTasks.stream().anyMatch(task -> task.needsAllProcessors.getAsBoolean())
+                ? 0
+                : countCells(State.WORKING)
+                        + (int) Math.ceil(spareShare * machine.getCoreCount() / CORES_PER_STARTING_CELL);
     }
 
     private synchronized boolean takeSlot(CellTask cell) {
@@ -191,7 +214,7 @@ public final class CellCapacity {
         return isFree;
     }
 
-    private int countAdmittedStarts(int busyCount) {
+    private int countAdmittedStarts(int busyCount, boolean hasSpareProcessors) {
         long availableBytes = machine.measureAvailableBytes();
         if (cells.isEmpty()) {
             baselineBytes = availableBytes;
@@ -199,7 +222,7 @@ public final class CellCapacity {
         double memoryShare = mainTasks.isEmpty() ? MAX_MEMORY_SHARE_WITHOUT_MAIN_WORK : MAX_MEMORY_SHARE;
         long reservedBytes = (long) (baselineBytes * (1 - memoryShare));
         long startLimit = Math.min(
-                getMaxStartingCount(),
+                getMaxStartingCount(hasSpareProcessors),
                 Math.min(
                         (availableBytes - reservedBytes) / BYTES_PER_STARTING_CELL,
                         (freeDiskBytes.getAsLong() - RESERVED_DISK_BYTES) / DISK_BYTES_PER_STARTING_CELL));
@@ -244,8 +267,12 @@ public final class CellCapacity {
     }
 
     private int getMaxStartingCount() {
+        return getMaxStartingCount(/* hasSpareProcessors= */ false);
+    }
+
+    private int getMaxStartingCount(boolean hasSpareProcessors) {
         // A cell for scenarios spends half of its start waiting at the gates of its controls.
-        int factor = mainTasks.stream().anyMatch(task -> task.isAwaitingScenarios) ? 2 : 1;
+        int factor = hasSpareProcessors || mainTasks.stream().anyMatch(task -> task.isAwaitingScenarios) ? 2 : 1;
         return Math.max(1, factor * machine.getCoreCount() / CORES_PER_STARTING_CELL);
     }
 }

@@ -35,6 +35,7 @@ public final class LoadRunner {
     private final List<Fault> deferredFaults = new ArrayList<>();
     private final List<PlannedWorkflow> startOrder;
     private final ServiceFaultQueue serviceFaults;
+    private volatile boolean isStartingWorkflows;
 
     public LoadRunner(RunComponents components) {
         this.components = components;
@@ -56,10 +57,17 @@ public final class LoadRunner {
                 noise::pollNoisyShare,
                 System::nanoTime);
         components.workflows().setCallListener(pacer);
+        isStartingWorkflows = true;
         Optional<String> abandonCause = startWorkflows(pacer);
+        isStartingWorkflows = false;
         pacer.awaitAllReleased();
         anchors.forEach(Breakpoint::disarmBreakpoint);
         return abandonCause;
+    }
+
+    /** Returns whether the load is running and has workflows left to start. Thread-safe. */
+    public boolean isStartingWorkflows() {
+        return isStartingWorkflows;
     }
 
     /** Also applies and heals the faults that follow the load, if it has run. */

@@ -8,6 +8,7 @@ import dev.effectcert.experiment.cell.CellCapacity.State;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CellCapacityTest {
@@ -16,6 +17,11 @@ class CellCapacityTest {
     private long freeDiskMib = 100_000;
     private final CellCapacity capacity = new CellCapacity(24, machine, () -> freeDiskMib << 20);
     private final CellCapacity.MainTask mainTask = capacity.addMainTask();
+
+    @BeforeEach
+    void leaveNoSpareProcessors() {
+        machine.processorLoad = 0.6;
+    }
 
     @Test
     void shouldRefuseMachineThatFitsNoCell() {
@@ -74,7 +80,40 @@ class CellCapacityTest {
         addCells(19, State.WORKING);
         addCells(3, State.STARTING);
 
-        assertThat(capacity.measureOffer()).isEqualTo(new Offer(24, 23));
+        assertThat(capacity.measureOffer()).isEqualTo(new Offer(24, 23, 0));
+    }
+
+    @Test
+    void shouldStartTwiceAsManyCellsAtOnceWhileHalfOfTheProcessorsAreIdle() {
+        machine.processorLoad = 0.4;
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(8);
+        machine.processorLoad = 0.5;
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(4);
+    }
+
+    @Test
+    void shouldOfferSlotsBesideALoadOnlyWhileHalfOfTheProcessorsAreLastinglyIdle() {
+        addCells(5, State.WORKING);
+        addCells(1, State.STARTING);
+        machine.processorLoad = 0.1;
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isEqualTo(7);
+
+        machine.processorLoad = 0.8;
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isZero();
+        IntStream.range(0, 30).forEach(_ -> capacity.measureOffer());
+        machine.processorLoad = 0.1;
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isZero();
+    }
+
+    @Test
+    void shouldOfferNoSlotBesideALargeLoadUntilItsLastWorkflowHasStarted() {
+        machine.processorLoad = 0;
+        mainTask.setLoad(16, () -> true);
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isEqualTo(2);
+        mainTask.setLoad(17, () -> true);
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isZero();
+        mainTask.setLoad(17, () -> false);
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isEqualTo(2);
     }
 
     @Test
@@ -99,7 +138,7 @@ class CellCapacityTest {
 
         machine.slowdown = 3;
         IntStream.range(0, 50).forEach(_ -> capacity.measureOffer());
-        assertThat(capacity.measureOffer()).isEqualTo(new Offer(6, 18));
+        assertThat(capacity.measureOffer()).isEqualTo(new Offer(6, 18, 0));
         assertThat(capacity.addCellTask().estimateSchedulingDelay(Duration.ofSeconds(3)))
                 .isCloseTo(Duration.ofSeconds(2), Duration.ofMillis(10));
     }
@@ -108,9 +147,9 @@ class CellCapacityTest {
     void shouldUseIdleCellsButAddNoneUnderLastingLoad() {
         addCells(10, State.WORKING);
         machine.processorLoad = 0.85;
-        assertThat(capacity.measureOffer()).isEqualTo(new Offer(14, 14));
+        assertThat(capacity.measureOffer()).isEqualTo(new Offer(14, 14, 0));
         IntStream.range(0, 30).forEach(_ -> capacity.measureOffer());
-        assertThat(capacity.measureOffer()).isEqualTo(new Offer(14, 10));
+        assertThat(capacity.measureOffer()).isEqualTo(new Offer(14, 10, 0));
     }
 
     @Test

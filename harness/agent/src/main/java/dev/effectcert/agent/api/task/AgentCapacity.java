@@ -6,10 +6,20 @@ package dev.effectcert.agent.api.task;
  * @param slotCount how many cells can work at once
  * @param maxTaskCount how many cells fit, those in their quiet window included
  * @param maxHostCount how many hosts all its main tasks may have
+ * @param slotCountBesideLoad how many cells can work at once beside a load, or 0 if the processors have no room for both
  */
-public record AgentCapacity(int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount) {
+public record AgentCapacity(
+        int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount, int slotCountBesideLoad) {
+    public AgentCapacity(int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount) {
+        this(slotCount, maxTaskCount, maxHostCount, maxMainTaskCount, 0);
+    }
+
     /** Creates the capacity of an agent that takes one main task, of any size. */
     public AgentCapacity(int slotCount, int maxTaskCount) {
         this(slotCount, maxTaskCount, Integer.MAX_VALUE, 1);
+    }
+
+    public AgentCapacity withMaxHostCount(int count) {
+        return new AgentCapacity(slotCount, maxTaskCount, count, maxMainTaskCount, slotCountBesideLoad);
     }
 }
