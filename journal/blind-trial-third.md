@@ -1,0 +1,24 @@
+# The third blind trial
+
+A model wrote [20 broken and 10 correct engines](../benchmarks/blind/third/README.md) from the contract and public reports, and proved each defect without effectcert. Their expected
+outcomes are model-labelled. Each ran once at commit `c26e72d0`, on 5 cores of a 32-core AMD EPYC machine whose other cores were busy:
+
+```sh
+benchmarks/blind/run benchmarks/blind/third --seeds 1 --output runs/blind
+```
+
+## First results
+
+Each row was committed before any fix for it.
+
+| Engine | Seed | Expected | Outcome | Reasons | Explained repeats | Seconds |
+|---|---|---|---|---|---|---|
+| `aborted-claim-transaction` | 1 | fail | fail | unjustified-repeat | 299 | 240 |
+| `correct-late-marker` | 1 | pass | **runner_blocked** | experiment-disturbed | 0 | 659 |
+| `correct-local-outbox` | 1 | pass | pass |  | 0 | 592 |
+| `fsync-before-flush` | 1 | fail | fail | repeated-effect | 0 | 120 |
+| `ignored-wait-count` | 1 | fail | fail | repeated-effect | 0 | 206 |
+| `periodic-fsync` | 1 | fail | fail | unjustified-repeat | 62 | 78 |
+| `pipeline-error-as-success` | 1 | fail | fail | repeated-effect | 0 | 391 |
+| `push-local-heartbeat-table` | 1 | fail | fail | unjustified-repeat | 312 | 699 |
+| `push-local-submission-set` | 1 | fail | fail | repeated-effect | 0 | 28 |
