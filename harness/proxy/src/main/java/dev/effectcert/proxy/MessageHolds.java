@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,13 +29,15 @@ final class MessageHolds implements Interception {
 
     private final EventLoop eventLoop;
     private final Recorder recorder;
-    private final Map<Long, Supplier<ReleasedMessage>> releasersByMessageId = new LinkedHashMap<>();
+    private final Map<Long, Hold> holdsByMessageId = new LinkedHashMap<>();
     private volatile MessageInterceptor interceptor = MessageInterceptor.PASS_ALL;
     private long messageCount;
     private long connectionCount;
 
     /** Identifies the connection of a message. */
     record Origin(int host, String target, OptionalInt peer, long connectionId, boolean isCall) {}
+
+    private record Hold(Connection connection, Supplier<ReleasedMessage> releaser) {}
 
     MessageHolds(EventLoop eventLoop, Recorder recorder) {
         this.eventLoop = eventLoop;
@@ -54,7 +57,27 @@ final class MessageHolds implements Interception {
 
     @Override
     public CompletableFuture<List<ReleasedMessage>> releaseAllMessages() {
-        return CompletableFuture.supplyAsync(() -> releaseHolds(List.copyOf(releasersByMessageId.keySet())), eventLoop);
+        return CompletableFuture.supplyAsync(() -> releaseHolds(List.copyOf(holdsByMessageId.keySet())), eventLoop);
+    }
+
+    @Override
+    public CompletableFuture<Integer> dropMessages(Collection<Message> messages) {
+        List<Long> messageIds = messages.stream().map(Message::id).toList();
+        return CompletableFuture.supplyAsync(() -> resetConnections(messageIds), eventLoop);
+    }
+
+    private int resetConnections(List<Long> messageIds) {
+        List<Connection> connections = messageIds.stream()
+                .flatMap(messageId -> Stream.ofNullable(holdsByMessageId.get(messageId)))
+                .map(Hold::connection)
+                .filter(Connection::isOpen)
+                .distinct()
+                .toList();
+        for (Connection connection : connections) {
+            connection.noteDroppedMessage();
+            connection.resetSockets();
+        }
+        return connections.size();
     }
 
     EventLoop getEventLoop() {
@@ -109,16 +132,16 @@ final class MessageHolds implements Interception {
         }
     }
 
-    void addHold(Message message, Supplier<ReleasedMessage> releaser) {
-        releasersByMessageId.put(message.id(), releaser);
+    void addHold(Message message, Connection connection, Supplier<ReleasedMessage> releaser) {
+        holdsByMessageId.put(message.id(), new Hold(connection, releaser));
     }
 
     private List<ReleasedMessage> releaseHolds(List<Long> messageIds) {
         List<ReleasedMessage> released = new ArrayList<>();
         for (long messageId : messageIds) {
-            Supplier<ReleasedMessage> releaser = releasersByMessageId.remove(messageId);
-            if (releaser != null) {
-                released.add(releaser.get());
+            Hold hold = holdsByMessageId.remove(messageId);
+            if (hold != null) {
+                released.add(hold.releaser().get());
             }
         }
         return released;

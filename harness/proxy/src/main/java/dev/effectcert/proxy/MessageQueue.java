@@ -117,7 +117,7 @@ final class MessageQueue {
             case PASS -> true;
             case HOLD -> {
                 heldEntries.add(entry);
-                holds.addHold(message, () -> releaseEntry(entry, message));
+                holds.addHold(message, connection, () -> releaseEntry(entry, message));
                 yield true;
             }
             case RESET -> false;

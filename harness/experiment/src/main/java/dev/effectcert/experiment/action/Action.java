@@ -2,10 +2,12 @@ package dev.effectcert.experiment.action;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -26,6 +28,11 @@ public interface Action {
 
     /** Called until it returns another status than {@code PENDING}. */
     Status confirmAction();
+
+    /** Lists the records that name no workflow, but prove that this action is applied. Held messages attribute their own. */
+    default List<Event> listEvents() {
+        return List.of();
+    }
 
     /** Returns false while the action has more to do, whatever its release. The hold timeout overrides it. */
     default boolean isReadyToHeal() {

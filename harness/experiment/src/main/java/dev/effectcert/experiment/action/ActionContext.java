@@ -21,7 +21,8 @@ public record ActionContext(
         TestedWorkflow workflow,
         BackgroundWorkflows background,
         Point point,
-        Trigger trigger) {
+        Trigger trigger,
+        boolean hasSiblings) {
     public int getHost() {
         return trigger.sender().host();
     }

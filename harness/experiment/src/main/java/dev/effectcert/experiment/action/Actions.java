@@ -6,9 +6,13 @@ import dev.effectcert.experiment.cell.CellWorkflow;
 import dev.effectcert.experiment.cell.HostFault;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.proxy.message.Message;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Maps each kind of action to its class. */
 public final class Actions {
@@ -50,7 +54,7 @@ public final class Actions {
             }
             case UPGRADE_ALL_HOSTS -> new UpgradeHosts(context, _ -> true);
             case STOP_ALL_HOSTS -> new StopAllHosts(context);
-            case RESET_CONNECTIONS -> new ResetConnections(context);
+            case RESET_CONNECTIONS -> new ResetConnections(context, () -> cell.resetConnections(context.getHost()));
             case RESTART_OTHER_HOST -> endOtherHost(context, Fault.Kind.CRASH);
             case STOP_OTHER_HOST -> endOtherHost(context, Fault.Kind.STOP);
             case CRASH_ALL_HOSTS -> new FaultOnHosts(context, Fault.Kind.CRASH, cell::isHostAvailable);
@@ -98,6 +102,22 @@ public final class Actions {
             case OCCUPY_WORKERS -> new OccupyWorkers(context, /* freesRivals= */ false);
             case SATURATE_HOST -> new OccupyWorkers(context, /* freesRivals= */ true);
         };
+    }
+
+    /** Applies one fault for workflows that all wait at their points, and returns the action of each. Their messages are already held. */
+    public static List<Action> applySharedAction(Injection injection, List<ActionContext> contexts) {
+        if (injection.action() == ActionKind.DELAY_MESSAGE) {
+            return contexts.stream().<Action>map(DelayMessage::extendHold).toList();
+        }
+        ActionContext first = contexts.getFirst();
+        List<Message> messages = contexts.stream()
+                .flatMap(context -> Stream.ofNullable(context.trigger().message()))
+                .toList();
+        Action action = injection.action() == ActionKind.DROP_MESSAGE
+                ? new ResetConnections(
+                        first, () -> first.cell().getInterception().dropMessages(messages))
+                : applyAction(injection, first);
+        return Collections.nCopies(contexts.size(), action);
     }
 
     /** The host keeps its link to the receiver, so that it can still send an effect that it no longer owns. */

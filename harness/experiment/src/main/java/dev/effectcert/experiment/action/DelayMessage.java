@@ -16,6 +16,13 @@ final class DelayMessage implements Action {
         this.context = context;
     }
 
+    /** Delays a message that has been waiting at its point. */
+    static DelayMessage extendHold(ActionContext context) {
+        var _ = context.holds()
+                .holdMessage(Objects.requireNonNull(context.trigger().message()));
+        return new DelayMessage(context);
+    }
+
     @Override
     public Decision interceptMessage(Message message) {
         return context.trigger().isMessage(message) ? context.holds().holdMessage(message) : Decision.PASS;

@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.action;
 
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.experiment.cell.Cell;
 import dev.effectcert.experiment.cell.HostFault;
 import dev.effectcert.plan.Fault;
@@ -29,6 +30,11 @@ final class FaultOnHosts implements Action {
             return Status.PENDING;
         }
         return statuses.equals(Set.of(Status.APPLIED)) ? Status.APPLIED : Status.FAILED;
+    }
+
+    @Override
+    public List<Event> listEvents() {
+        return faults.stream().flatMap(fault -> fault.listEvents().stream()).toList();
     }
 
     @Override

@@ -1,6 +1,9 @@
 package dev.effectcert.experiment.action;
 
+import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.experiment.cell.CellFault;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A crash, stop, pause or partition, which the cell applies and records. */
@@ -21,6 +24,11 @@ record ProcessFault(CellFault fault, boolean holdsOwners) implements Action {
     @Override
     public boolean isReverted() {
         return fault.isReverted();
+    }
+
+    @Override
+    public List<Event> listEvents() {
+        return List.of(new FaultDeclared(fault.getFault()));
     }
 
     @Override

@@ -1,30 +1,43 @@
 package dev.effectcert.experiment.action;
 
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Resets every connection of the host to its services and peers. */
+/** Resets connections of the host to its services and peers. */
 final class ResetConnections implements Action {
-    private final CompletableFuture<Status> status;
+    private final CompletableFuture<List<Event>> events;
 
-    ResetConnections(ActionContext context) {
+    /** {@code reset} starts it, and completes with the number of connections. */
+    ResetConnections(ActionContext context, Supplier<CompletableFuture<Integer>> reset) {
         Stopwatch stopwatch = context.startStopwatch();
-        status = context.cell().resetConnections(context.getHost()).thenApply(connectionCount -> {
+        events = reset.get().thenApply(connectionCount -> {
             if (connectionCount == 0) {
-                return Status.INAPPLICABLE;
+                return List.of();
             }
-            long durationNs = stopwatch.getElapsedTime().toNanos();
-            context.cell()
-                    .getRecorder()
-                    .recordEvent(new ConnectionsReset(context.trigger().sender(), connectionCount, durationNs));
-            return Status.APPLIED;
+            Event event = new ConnectionsReset(
+                    context.trigger().sender(),
+                    connectionCount,
+                    stopwatch.getElapsedTime().toNanos());
+            context.cell().getRecorder().recordEvent(event);
+            return List.of(event);
         });
     }
 
     @Override
     public Status confirmAction() {
-        return status.getNow(Status.PENDING);
+        if (!events.isDone()) {
+            return Status.PENDING;
+        }
+        return events.join().isEmpty() ? Status.INAPPLICABLE : Status.APPLIED;
+    }
+
+    @Override
+    public List<Event> listEvents() {
+        return events.join();
     }
 
     @Override

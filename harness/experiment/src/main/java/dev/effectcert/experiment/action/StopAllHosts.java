@@ -1,7 +1,10 @@
 package dev.effectcert.experiment.action;
 
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.plan.Fault;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,11 @@ final class StopAllHosts implements Action {
             stop = new FaultOnHosts(context, Fault.Kind.STOP, context.cell()::isHostAvailable);
         }
         return stop == null ? Status.PENDING : stop.confirmAction();
+    }
+
+    @Override
+    public List<Event> listEvents() {
+        return Objects.requireNonNull(stop).listEvents();
     }
 
     @Override

@@ -1,9 +1,11 @@
 package dev.effectcert.experiment.action;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Event;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,8 @@ final class WithholdAck implements Action {
         }
         withheldAck = ack;
         step = attempt.step();
-        fault = new ProcessFault(context.cell().withholdAck(attempt.sender(), attempt.step(), ack));
+        fault = new ProcessFault(context.cell()
+                .withholdAck(attempt.sender(), attempt.step(), ack, /* reservesHost= */ !context.hasSiblings()));
         return true;
     }
 
@@ -53,6 +56,11 @@ final class WithholdAck implements Action {
         return timings.ackTimeout()
                 .plus(timings.redeliveryHorizon())
                 .plus(context.times().getReactionTime());
+    }
+
+    @Override
+    public List<Event> listEvents() {
+        return Objects.requireNonNull(fault).listEvents();
     }
 
     @Override

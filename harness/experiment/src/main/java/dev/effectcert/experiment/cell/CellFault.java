@@ -1,11 +1,12 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.plan.Fault;
 import java.util.concurrent.CompletableFuture;
 
 /** A fault on the processes of a {@link Cell}. A host or service is under one such fault at a time. Thread-safe. */
 public interface CellFault {
-    /** Returns the index by which the cell's fault records name it. */
-    int getId();
+    /** Returns the fault as the cell has declared it. */
+    Fault getFault();
 
     /**
      * Completes with true once the fault is in effect, or with false if it was skipped because its target was

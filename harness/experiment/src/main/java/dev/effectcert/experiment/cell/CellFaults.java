@@ -43,7 +43,7 @@ final class CellFaults {
         this.agent = agent;
     }
 
-    CellFault applyHostFault(HostFault request, BiFunction<Fault, Host, AppliedFault> applier) {
+    CellFault applyHostFault(HostFault request, boolean reservesHost, BiFunction<Fault, Host, AppliedFault> applier) {
         Host host = deployment.getHost(request.host());
         Fault.Role role = request.anchor() == Fault.Anchor.WORKFLOW_STARTED ? Fault.Role.HOST_SET : Fault.Role.EXECUTOR;
         return injectFault(
@@ -57,7 +57,8 @@ final class CellFaults {
                         List.of(request.host()),
                         request.partition(),
                         0),
-                fault -> applyFault(fault, () -> List.of(applier.apply(fault, host))));
+                fault -> applyFault(
+                        fault, reservesHost ? List.of(host) : List.of(), () -> List.of(applier.apply(fault, host))));
     }
 
     CellFault crashServices(int step) {
@@ -75,7 +76,8 @@ final class CellFaults {
                         List.of(),
                         null,
                         0),
-                fault -> applyFault(fault, () -> AppliedFault.crashServices(deployment.getServices())));
+                fault -> applyFault(
+                        fault, deployment.getServices(), () -> AppliedFault.crashServices(deployment.getServices())));
     }
 
     /** {@code member} is null for a partition of the links between all members. */
@@ -124,17 +126,17 @@ final class CellFaults {
             IntFunction<Fault> factory, Function<Fault, Optional<ActiveFault>> applier) {
         Fault fault = factory.apply(faults.size());
         recorder.recordEvent(new FaultDeclared(fault));
-        faults.add(new InjectedFault(fault.id(), tasks.forkCall(() -> applier.apply(fault))));
+        faults.add(new InjectedFault(fault, tasks.forkCall(() -> applier.apply(fault))));
         return faults.getLast();
     }
 
-    private Optional<ActiveFault> applyFault(Fault fault, Supplier<List<AppliedFault>> applier) {
+    private Optional<ActiveFault> applyFault(
+            Fault fault, List<? extends Supervisor> targets, Supplier<List<AppliedFault>> applier) {
         List<Host> hosts = fault.hosts().stream().map(deployment::getHost).toList();
         FaultLog log = new FaultLog(recorder, List.of(fault));
-        List<? extends Supervisor> targets = hosts.isEmpty() ? deployment.getServices() : hosts;
         List<? extends Supervisor> reserved =
                 targets.stream().filter(Supervisor::tryReserve).toList();
-        if (targets.isEmpty() || reserved.size() < targets.size()) {
+        if ((hosts.isEmpty() && targets.isEmpty()) || reserved.size() < targets.size()) {
             reserved.forEach(Supervisor::releaseReservation);
             log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
             return Optional.empty();
@@ -145,18 +147,18 @@ final class CellFaults {
     }
 
     private final class InjectedFault implements CellFault {
-        private final int id;
+        private final Fault fault;
         private final CompletableFuture<Optional<ActiveFault>> application;
         private @Nullable CompletableFuture<?> healing;
 
-        InjectedFault(int id, CompletableFuture<Optional<ActiveFault>> application) {
-            this.id = id;
+        InjectedFault(Fault fault, CompletableFuture<Optional<ActiveFault>> application) {
+            this.fault = fault;
             this.application = application;
         }
 
         @Override
-        public int getId() {
-            return id;
+        public Fault getFault() {
+            return fault;
         }
 
         @Override

@@ -316,7 +316,9 @@ final class ProcessCell implements Cell, AutoCloseable {
     @Override
     public CellFault injectFault(HostFault fault) {
         return faults.applyHostFault(
-                fault, (declared, host) -> AppliedFault.applyToHost(declared, host, plan, gateway));
+                fault,
+                /* reservesHost= */ true,
+                (declared, host) -> AppliedFault.applyToHost(declared, host, plan, gateway));
     }
 
     @Override
@@ -350,11 +352,12 @@ final class ProcessCell implements Cell, AutoCloseable {
     }
 
     @Override
-    public CellFault withholdAck(Sender sender, int step, PendingResponse ack) {
+    public CellFault withholdAck(Sender sender, int step, PendingResponse ack, boolean reservesHost) {
         boolean wasSenderWaiting = ack.isConnectionOpen();
         CompletableFuture<Boolean> withheld = new CompletableFuture<>();
         CellFault fault = faults.applyHostFault(
                 new HostFault(Fault.Kind.WITHHELD_ACK, sender.host(), Fault.Anchor.EFFECT_STORED, step, null),
+                reservesHost,
                 (_, _) -> new AppliedFault(withheld, () -> {
                     ack.closeConnection();
                     withheld.complete(wasSenderWaiting);

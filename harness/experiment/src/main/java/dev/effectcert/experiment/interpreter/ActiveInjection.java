@@ -4,6 +4,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionRecorded;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.Sender;
@@ -42,6 +43,7 @@ final class ActiveInjection {
     private final Injection injection;
     private final ActionContext context;
     private final Action action;
+    private final @Nullable Integer batchIndex;
     private final int stepAtPoint;
     private final Stopwatch sincePoint;
     private final Stopwatch stateAge;
@@ -49,10 +51,12 @@ final class ActiveInjection {
     private @Nullable Gate awaitedGate;
     private @Nullable HeldAck successorAck;
     private boolean isNextPointReached;
+    private boolean isReleaseDue;
     private Runnable triggerRelease = () -> {};
     private State state = State.APPLYING;
 
-    ActiveInjection(int index, Injection injection, ActionContext context) {
+    ActiveInjection(int index, Injection injection, ActionContext context, Siblings siblings) {
+        batchIndex = siblings.getBatchIndex();
         this.index = index;
         this.injection = injection;
         this.context = context;
@@ -60,8 +64,10 @@ final class ActiveInjection {
         ownerGates = new ArrayList<>(context.workflow().listHeldGates());
         sincePoint = context.startStopwatch();
         stateAge = context.startStopwatch();
-        recordEvent(new PointReached(index, context.getHost()));
-        action = Actions.applyAction(injection, context);
+        recordEvent(new PointReached(index, context.getHost(), batchIndex));
+        action = siblings.findParticipant(index)
+                .<Action>map(participant -> participant.parkWorkflow(context))
+                .orElseGet(() -> Actions.applyAction(injection, context));
         if (!action.holdsPredecessors() && !ownerGates.isEmpty()) {
             Gate latest = ownerGates.getLast();
             ownerGates.removeIf(gate -> gate.step() == latest.step() && !gate.equals(latest));
@@ -86,7 +92,18 @@ final class ActiveInjection {
     }
 
     boolean isTimeCritical() {
-        return isApplying() || successorAck != null || (!isHealed() && action.holdsGates());
+        return (isApplying() && !isWaitingForSiblings())
+                || successorAck != null
+                || (!isHealed() && action.holdsGates());
+    }
+
+    private boolean isWaitingForSiblings() {
+        return action instanceof SharedAction shared && shared.isWaiting();
+    }
+
+    /** Returns whether the fault is in effect, and would stay so without siblings. */
+    boolean awaitsRelease() {
+        return state == State.IN_EFFECT && !isReleaseDue;
     }
 
     boolean isHealing() {
@@ -182,10 +199,16 @@ final class ActiveInjection {
     private void confirmAction() {
         Action.Status status = action.confirmAction();
         if (status == Action.Status.PENDING) {
+            if (isWaitingForSiblings()) {
+                sincePoint.restart();
+            }
             return;
         }
         if (status == Action.Status.APPLIED) {
-            recordEvent(new ActionApplied(index));
+            if (batchIndex != null) {
+                action.listEvents().forEach(event -> recordEvent(ActionRecorded.create(batchIndex, event)));
+            }
+            recordEvent(new ActionApplied(index, batchIndex));
         } else if (status == Action.Status.INAPPLICABLE) {
             recordInapplicability();
         }
@@ -195,11 +218,12 @@ final class ActiveInjection {
 
     private void recordInapplicability() {
         recordEvent(new ActionInapplicable(
-                index, "the engine gave no occasion to " + injection.action().describeAction()));
+                index, "the engine gave no occasion to " + injection.action().describeAction(), batchIndex));
     }
 
     private void releaseIfDue() {
         HoldTimes times = context.times();
+        boolean hasAwaitedEvent = awaitedGate != null || context.workflow().isCompleted();
         boolean isDue = action.isReadyToHeal()
                 && switch (injection.release()) {
                     case AT_ONCE, LAST_RETRY -> true;
@@ -213,16 +237,19 @@ final class ActiveInjection {
                         successorAck != null || context.workflow().isCompleted();
                     // The fault began between the point and its confirmation, so both durations must be unambiguous.
                     case SUCCESSOR_AT_GATE, NEXT_STEP_AT_GATE, COMPLETION ->
-                        (awaitedGate != null || context.workflow().isCompleted())
+                        hasAwaitedEvent
                                 && times.isUnambiguous(sincePoint.getElapsedTime())
                                 && times.isUnambiguous(stateAge.getElapsedTime());
                 };
         Duration timeout = injection.release() == Release.LAST_RETRY ? times.getRetryTimeout() : times.getHoldTimeout();
-        if (isDue || (stateAge.hasReached(timeout) && stateAge.hasReached(action.getMinimumTimeout()))) {
+        isReleaseDue = isDue || (stateAge.hasReached(timeout) && stateAge.hasReached(action.getMinimumTimeout()));
+        if (action instanceof SharedAction shared
+                ? shared.requestRelease(isReleaseDue, hasAwaitedEvent)
+                : isReleaseDue) {
             if (!action.hasActed()) {
                 recordInapplicability();
             }
-            recordEvent(new ActionReleased(index, !isDue));
+            recordEvent(new ActionReleased(index, !isDue, batchIndex));
             enterState(State.HEALING);
         }
     }

@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
@@ -8,6 +9,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.trace.IdleTraffic;
@@ -17,6 +19,7 @@ import dev.effectcert.experiment.trace.RequestTranscript;
 import dev.effectcert.experiment.trace.TracedRuns;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.BatchKey;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
@@ -27,7 +30,9 @@ import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import dev.effectcert.supervisor.task.Waits;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,6 +42,9 @@ public final class CellExplorer {
 
     private static final Experiment CLEAN_CHECK =
             new Experiment(new WorkflowShape(1, false, 0, 0, 0), Precondition.NONE, List.of());
+    /** More workflows would not reach their points within the parking time. */
+    private static final int MAX_ROUND_SIZE = 32;
+
     private static final Experiment DISPATCHED_WORKFLOW = new Experiment(
             WorkflowShape.TWO_STEPS,
             Precondition.NONE,
@@ -47,6 +55,9 @@ public final class CellExplorer {
     private final HoldTimes times;
     private final IdleTraffic idleTraffic = new IdleTraffic();
     private final ResubmissionQueue resubmissions = new ResubmissionQueue();
+    private final Map<WorkflowShape, DryRun> dryRuns = new HashMap<>();
+    private int probedWorkerCount;
+    private int workerCount;
     private boolean needsIdleBaseline;
     private boolean needsClaimSearch;
 
@@ -95,6 +106,68 @@ public final class CellExplorer {
         var _ = interpretExperiment(experiment, /* isTraced= */ false);
     }
 
+    /** Divides {@code experiments}, which have one {@link BatchKey}, into rounds. May leave fault-free workflows unfinished. */
+    public RoundQueue planRounds(List<Experiment> experiments) {
+        ensureIdleBaseline(/* precedesTrace= */ false);
+        // A spare worker lets the owner itself run a step twice. The rivals have enough for all takeovers.
+        int spareCount = experiments.getFirst().precondition() == Precondition.SECOND_WORKFLOW ? 2 : 1;
+        int neededCount = Math.min(experiments.size(), MAX_ROUND_SIZE) + spareCount;
+        Map<Experiment, List<?>> slowPoints = new HashMap<>();
+        experiments.forEach(experiment -> slowPoints.put(experiment, listSlowPoints(experiment)));
+        if (workerCount == probedWorkerCount && neededCount > workerCount) {
+            WorkerProbe probe = new WorkerProbe(cell, neededCount, times.getReactionTime());
+            cell.setListener(probe);
+            Waits.runBlocking(() -> workerCount = probe.runInRealTime());
+            probedWorkerCount = neededCount;
+        }
+        return new RoundQueue(experiments, slowPoints::get, Math.min(workerCount - spareCount, MAX_ROUND_SIZE));
+    }
+
+    /** Workflows arrive at a slow point together only if it is the same point of the same workflow. */
+    private List<?> listSlowPoints(Experiment experiment) {
+        return experiment.injections().stream()
+                .filter(BatchKey::isShared)
+                .map(Injection::point)
+                .map(point -> findApproach(experiment.workflow(), point).isSlow()
+                        ? List.of(experiment.workflow(), point)
+                        : List.of())
+                .toList();
+    }
+
+    private Approach findApproach(WorkflowShape shape, Point point) {
+        DryRun dryRun = dryRuns.get(shape);
+        if (dryRun == null) {
+            dryRun = new DryRun(shape, cell.getRecorder(), times.getSettleTime());
+            if (point.kind().isMessage()) {
+                dryRuns.put(shape, dryRun);
+                Interpreter interpreter = new Interpreter(
+                        cell,
+                        times,
+                        new MessageHolds(cell, idleTraffic),
+                        new BackgroundWorkflows(cell),
+                        dryRun,
+                        new Experiment(shape, Precondition.NONE, List.of()),
+                        /* isTraced= */ false);
+                cell.setListener(interpreter);
+                cell.getInterception().setInterceptor(interpreter);
+                Waits.runBlocking(interpreter::runInRealTime);
+            }
+        }
+        return dryRun.findApproach(point);
+    }
+
+    /** Is to a round from {@link #planRounds} what {@link #runExperiment} is to one experiment. */
+    public void runRound(List<Experiment> experiments) {
+        experiments.forEach(this::ensureClaimSearch);
+        cell.getRecorder().recordEvent(new BatchStarted(experiments));
+        Round round = new Round(cell, times, idleTraffic, experiments, this::findApproach);
+        cell.setListener(round);
+        cell.getInterception().setInterceptor(round);
+        Waits.runBlocking(round::runInRealTime);
+        round.listRequests().forEach(cell.getRecorder()::recordEvent);
+        cell.getRecorder().recordEvent(new ExperimentEnded());
+    }
+
     /** Returns whether a fault-free workflow completes. Some checks first submit that of an earlier check again. */
     public boolean checkClean() {
         resubmissions
@@ -119,9 +192,8 @@ public final class CellExplorer {
         }
     }
 
-    private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
-        ensureIdleBaseline(isTraced);
-        if (needsClaimSearch && !isTraced && holdsRequest(experiment)) {
+    private void ensureClaimSearch(Experiment experiment) {
+        if (needsClaimSearch && holdsRequest(experiment)) {
             needsClaimSearch = false;
             new ClaimSearch((requestIndex, holdsRequest) -> new ClaimRace(
                                     cell,
@@ -132,6 +204,13 @@ public final class CellExplorer {
                                     holdsRequest)
                             .runRace())
                     .runRaces();
+        }
+    }
+
+    private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
+        ensureIdleBaseline(isTraced);
+        if (!isTraced) {
+            ensureClaimSearch(experiment);
         }
         boolean hasFaults = !experiment.injections().isEmpty();
         if (hasFaults) {

@@ -16,21 +16,32 @@ import java.util.stream.Stream;
 
 /** The injections of one experiment. Each starts only after the previous one is applied. Not thread-safe. */
 final class InjectionSequence {
-    private final List<Injection> planned;
+    private final Siblings siblings;
+    private List<Injection> planned;
     private final List<ActiveInjection> started = new ArrayList<>();
 
-    InjectionSequence(List<Injection> planned) {
+    InjectionSequence(List<Injection> planned, Siblings siblings) {
         this.planned = planned;
+        this.siblings = siblings;
     }
 
     ActiveInjection startNext(ActionContext context) {
         started.forEach(ActiveInjection::observeNextPoint);
-        started.add(new ActiveInjection(started.size(), planned.get(started.size()), context));
+        started.add(new ActiveInjection(started.size(), planned.get(started.size()), context, siblings));
         return started.getLast();
     }
 
     Optional<Point> findNextPoint() {
         return planned.stream().skip(started.size()).findFirst().map(Injection::point);
+    }
+
+    /** Returns the part of the next injection in a shared fault, if it has one. */
+    Optional<Participant> findParticipant() {
+        return started.size() < planned.size() ? siblings.findParticipant(started.size()) : Optional.empty();
+    }
+
+    void cancelRemaining() {
+        planned = planned.subList(0, started.size());
     }
 
     boolean isNextAction(ActionKind action) {

@@ -2,6 +2,7 @@ package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.action.ActionContext;
 import dev.effectcert.experiment.action.Trigger;
@@ -39,9 +40,9 @@ import java.util.Optional;
  * calls of {@link #advanceExperiment} drive it, under its lock.
  */
 final class Interpreter implements CellListener, MessageInterceptor {
-    private static final long TICK_MS = 50;
+    static final long TICK_MS = 50;
     /** While a host waits at a point or in a round of a race. */
-    private static final long PROMPT_TICK_MS = 10;
+    static final long PROMPT_TICK_MS = 10;
 
     private static final int SECOND_BRANCH = 2;
 
@@ -57,6 +58,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** A status request may itself recover a step that looks stuck. Beside a fault, its delay would be noise. */
     private final boolean pollsSlowStep;
 
+    private final Siblings siblings;
     private final MessageHolds holds;
     private final TestedWorkflow workflow;
     private final BackgroundWorkflows background;
@@ -78,21 +80,40 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     /** If {@code isTraced}, it keeps its observations, and holds each gate after the last fault past a heartbeat. */
     Interpreter(Cell cell, HoldTimes times, IdleTraffic idleTraffic, Experiment experiment, boolean isTraced) {
+        this(
+                cell,
+                times,
+                new MessageHolds(cell, idleTraffic),
+                new BackgroundWorkflows(cell),
+                Siblings.NONE,
+                experiment,
+                isTraced);
+    }
+
+    Interpreter(
+            Cell cell,
+            HoldTimes times,
+            MessageHolds holds,
+            BackgroundWorkflows background,
+            Siblings siblings,
+            Experiment experiment,
+            boolean isTraced) {
         this.cell = cell;
+        this.holds = holds;
+        this.background = background;
+        this.siblings = siblings;
         this.times = times;
         firstHost = experiment.computeFirstHost();
         this.isTraced = isTraced;
         tracesBranches = isTraced && experiment.workflow().branched();
-        injections = new InjectionSequence(experiment.injections());
+        injections = new InjectionSequence(experiment.injections(), siblings);
         boolean awaitsDispatch = experiment.precondition() == Precondition.CONTENDED
                 || experiment.injections().stream()
                         .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
         pollsSlowStep = experiment.workflow().waitKind() == null
                 && experiment.injections().stream().allMatch(injection -> injection.action() == ActionKind.HOLD_STEP);
-        holds = new MessageHolds(cell, idleTraffic);
         workflow = TestedWorkflow.create(cell, times, experiment.workflow(), awaitsDispatch);
         waits = new WaitDriver(experiment.workflow().waitKind(), times, workflow, injections, cell.getRecorder());
-        background = new BackgroundWorkflows(cell);
         setup = new Setup(experiment, isTraced, times, background, cell.getHostCount());
         matcher = new PointMatcher(workflow.getDeclaration().id());
         sinceProgress = new Stopwatch(cell.getRecorder());
@@ -102,8 +123,12 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** Blocks until the experiment has ended. */
     synchronized void runInRealTime() throws InterruptedException {
         while (!advanceExperiment()) {
-            wait(injections.streamStarted().anyMatch(ActiveInjection::isTimeCritical) ? PROMPT_TICK_MS : TICK_MS);
+            wait(isTimeCritical() ? PROMPT_TICK_MS : TICK_MS);
         }
+    }
+
+    synchronized boolean isTimeCritical() {
+        return injections.streamStarted().anyMatch(ActiveInjection::isTimeCritical);
     }
 
     /** Does whatever is due, and returns whether the experiment has ended. It then holds nothing. */
@@ -113,10 +138,18 @@ final class Interpreter implements CellListener, MessageInterceptor {
         }
         background.retrySubmissions();
         if (!hasStarted) {
-            if (!setup.advanceBackground()) {
+            if (!setup.advanceBackground()
+                    || injections
+                            .findParticipant()
+                            .filter(Participant::holdsSubmission)
+                            .isPresent()) {
                 return false;
             }
             hasStarted = true;
+            if (siblings.getBatchIndex() != null) {
+                sinceProgress.restart();
+                sinceEffect.restart();
+            }
             passPoint(Point.SUBMISSION, new Trigger(cell.getSender(lastExecutor)));
         }
         setup.pollSettledGate(workflow.getEffectCount(), sinceEffect).ifPresent(gate -> {
@@ -147,6 +180,35 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** Returns whether the workflow completed, and every point was reached. */
     synchronized boolean hasSucceeded() {
         return workflow.isCompleted() && injections.findNextPoint().isEmpty();
+    }
+
+    synchronized boolean awaitsPoint() {
+        return !hasEnded && injections.findNextPoint().isPresent();
+    }
+
+    /** Lets the workflow run to its end, with no injection but those that have started. */
+    synchronized void cancelInjections() {
+        injections.cancelRemaining();
+    }
+
+    synchronized void recordInapplicability(int injectionIndex, String cause) {
+        cell.getRecorder().recordEvent(new ActionInapplicable(injectionIndex, cause, siblings.getBatchIndex()));
+    }
+
+    synchronized long countUnreleasedFaults() {
+        return injections.streamStarted().filter(ActiveInjection::awaitsRelease).count();
+    }
+
+    synchronized boolean hasUnhealedFault() {
+        return injections.streamStarted().anyMatch(injection -> !injection.isApplying() && !injection.isHealed());
+    }
+
+    synchronized boolean affectsHost(int host) {
+        return injections.streamStarted().anyMatch(injection -> injection.affectsHost(host));
+    }
+
+    synchronized List<Gate> listHeldGates() {
+        return workflow.listHeldGates();
     }
 
     CellWorkflow getWorkflow() {
@@ -203,6 +265,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         Gate gate = workflow.holdGate(workflow.toStepIndex(step), sender, response);
         entryAges.putIfAbsent(gate.step(), gate.age());
         setup.observeGate(gate);
+        injections.findParticipant().ifPresent(participant -> participant.observeGate(gate));
         matcher.observeGate(sender.host(), workflow.getEffectCount());
         injections.streamStarted().forEach(injection -> injection.observeGate(gate));
         passGate(gate);
@@ -252,8 +315,13 @@ final class Interpreter implements CellListener, MessageInterceptor {
         Optional<ActiveInjection> started = passAttempt(Point.Kind.EFFECT, attempt);
         if (injections.offerAck(attempt, ack)) {
             notifyAll();
-        } else {
-            started.ifPresentOrElse(injection -> injection.setTriggerRelease(ack::sendResponse), ack::sendResponse);
+        } else if (started.isPresent()) {
+            started.get().setTriggerRelease(ack::sendResponse);
+        } else if (injections
+                .findParticipant()
+                .filter(participant -> participant.takeAck(workflow.getEffectCount(), ack))
+                .isEmpty()) {
+            ack.sendResponse();
         }
     }
 
@@ -288,6 +356,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     /** Notes an event that matches {@code points}, and starts the next injection if it awaits one of them. */
     private Optional<ActiveInjection> passPoints(List<Point> points, Trigger trigger) {
+        siblings.observeEvent(points);
         if (isTraced && (trigger.message() == null || !workflow.hasPolledStatus())) {
             observations.add(new Observation(
                     points,
@@ -302,7 +371,12 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 || injections.isNextAction(ActionKind.HOLD_STEP)
                 || (points.getFirst().kind() == Point.Kind.ATTEMPT && injections.isHealing(trigger.sender()))
                 || cell.isHostAvailable(trigger.sender().host());
-        return isHostFree && points.stream().anyMatch(this::isAwaited)
+        return isHostFree
+                        && points.stream().anyMatch(this::isAwaited)
+                        && injections
+                                .findParticipant()
+                                .filter(Participant::skipPoint)
+                                .isEmpty()
                 ? Optional.of(startInjection(trigger))
                 : Optional.empty();
     }
@@ -317,10 +391,20 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 workflow,
                 background,
                 injections.findNextPoint().orElseThrow(),
-                trigger));
+                trigger,
+                /* hasSiblings= */ siblings.getBatchIndex() != null));
     }
 
     private boolean holdsGate(Gate gate) {
+        return holdsGateAlone(gate)
+                || injections
+                        .findParticipant()
+                        .filter(participant -> participant.holdsGate(gate))
+                        .isPresent();
+    }
+
+    /** Returns whether the experiment would hold {@code gate} if it had no siblings. */
+    synchronized boolean holdsGateAlone(Gate gate) {
         boolean awaitsHeartbeat = injections
                 .findNextPoint()
                 .map(point -> needsTracedHold(point, gate))
@@ -330,7 +414,11 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 tracesBranches && gate.step() == SECOND_BRANCH ? times.getSecondBranchHold() : times.getHeartbeatTime();
         return (awaitsHeartbeat && entryAge != null && !entryAge.hasReached(hold))
                 || setup.holdsGate(gate)
-                || injections.streamStarted().anyMatch(injection -> injection.holdsGate(gate));
+                || holdsGateForInjection(gate);
+    }
+
+    synchronized boolean holdsGateForInjection(Gate gate) {
+        return injections.streamStarted().anyMatch(injection -> injection.holdsGate(gate));
     }
 
     /** The message may be a heartbeat of the running step. With an outbox, that step can be ahead of the effects. */
@@ -372,19 +460,22 @@ final class Interpreter implements CellListener, MessageInterceptor {
                         || sinceEffect.hasReached(times.getReactionTime().multipliedBy(2))
                 : (mayAbandon && !awaitsMessage) || sinceEffect.hasReached(statusTimeout);
         if (isStatusDue || (pollsSlowStep && injections.countApplied() > 0)) {
-            workflow.pollStatus(host -> injections.streamStarted().anyMatch(injection -> injection.affectsHost(host)));
+            workflow.pollStatus(host -> affectsHost(host) || siblings.affectsHost(host));
         }
     }
 
     private void endIfDone(boolean isCompleted) {
         if (!injections.streamStarted().allMatch(ActiveInjection::isFinished)
                 || !workflow.listHeldGates().isEmpty()
-                || !earlyEffects.isEmpty()) {
+                || !earlyEffects.isEmpty()
+                || (!isCompleted && siblings.hasActiveFault())) {
             sinceProgress.restart();
         } else if (isCompleted || sinceProgress.hasReached(waits.getProgressTimeout())) {
             // If the other workflows occupy every worker, the tested one gets another chance without them.
             hasEnded = isCompleted || !background.isHoldingGates();
-            background.openGates();
+            if (!isCompleted || siblings.getBatchIndex() == null) {
+                background.openGates();
+            }
             sinceProgress.restart();
         }
     }

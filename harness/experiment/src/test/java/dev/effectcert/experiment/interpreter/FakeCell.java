@@ -260,10 +260,11 @@ final class FakeCell implements Cell, Interception {
     private CellFault injectFault(String name, int host) {
         calls.add(name);
         unavailableHosts.add(host);
+        int id = calls.size();
         return new CellFault() {
             @Override
-            public int getId() {
-                return 0;
+            public Fault getFault() {
+                return Fault.createForMembers(id, Fault.Kind.CRASH, Fault.Role.MEMBER, 0, 0, 0);
             }
 
             @Override
@@ -328,6 +329,12 @@ final class FakeCell implements Cell, Interception {
         return CompletableFuture.completedFuture(messages.stream()
                 .map(message -> new ReleasedMessage(message, 0, true))
                 .toList());
+    }
+
+    @Override
+    public CompletableFuture<Integer> dropMessages(Collection<Message> messages) {
+        calls.add("drop " + messages.stream().map(Message::content).toList());
+        return CompletableFuture.completedFuture(1);
     }
 
     @Override
@@ -424,7 +431,7 @@ final class FakeCell implements Cell, Interception {
     }
 
     @Override
-    public CellFault withholdAck(Sender sender, int step, PendingResponse ack) {
+    public CellFault withholdAck(Sender sender, int step, PendingResponse ack, boolean reservesHost) {
         return injectFault("withhold " + sender.host(), sender.host());
     }
 

@@ -28,6 +28,8 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
     }
 
     /**
+     * One injection.
+     *
      * @param action null for all private actions
      * @param release for a private action, only whether it is brief
      * @param messageKind for a delay: on one connection, a delayed request would also stop the renewals that a delayed reply permits
@@ -121,10 +123,9 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
                     && action != ActionKind.HOLD_STEP;
             return new Stage(null, isBrief || isLast ? Release.AT_ONCE : Release.PAST_TIMEOUTS, null);
         }
-        boolean awaitsGate = release == Release.SUCCESSOR_AT_GATE || release == Release.NEXT_STEP_AT_GATE;
         return new Stage(
                 action,
-                isLast && awaitsGate ? Release.COMPLETION : release,
+                isLast && release.awaitsGateOrCompletion() ? Release.COMPLETION : release,
                 action == ActionKind.DELAY_MESSAGE ? injection.point().kind() : null);
     }
 }

@@ -35,6 +35,10 @@ public enum Release {
         return this != AT_ONCE && this != PAST_TIMEOUTS && this != LAST_RETRY;
     }
 
+    public boolean awaitsGateOrCompletion() {
+        return this == SUCCESSOR_AT_GATE || this == NEXT_STEP_AT_GATE || this == COMPLETION;
+    }
+
     String getSuffix() {
         return suffix;
     }

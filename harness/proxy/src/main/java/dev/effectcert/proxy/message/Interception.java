@@ -12,5 +12,11 @@ public interface Interception {
     /** Forwards those of {@code messages} that are held, in that order and before any further traffic is read. */
     CompletableFuture<List<ReleasedMessage>> releaseMessages(Collection<Message> messages);
 
+    /**
+     * Does to those of {@code messages} that are held what {@link MessageInterceptor.Decision#RESET} does, and completes with the number
+     * of connections that were still open. The messages must still be released.
+     */
+    CompletableFuture<Integer> dropMessages(Collection<Message> messages);
+
     CompletableFuture<List<ReleasedMessage>> releaseAllMessages();
 }

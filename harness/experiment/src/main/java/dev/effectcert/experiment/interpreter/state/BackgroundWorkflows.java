@@ -87,6 +87,10 @@ public final class BackgroundWorkflows {
         return !heldGatesByHost.isEmpty();
     }
 
+    public int countHeldGates() {
+        return heldGatesByHost.values().stream().mapToInt(List::size).sum();
+    }
+
     public boolean hasQueuedSteps() {
         return !queuedSteps.isEmpty();
     }

@@ -22,6 +22,11 @@ public record HoldTimes(Plan plan) {
         return plan.getSettleTime();
     }
 
+    /** Returns how long the workflows of a round get to reach their points, once the first ack or message is held. */
+    public Duration getParkingTime() {
+        return plan.getSettleTime().multipliedBy(3).dividedBy(4);
+    }
+
     /** Returns the time that a healthy host gets to react. */
     public Duration getReactionTime() {
         return plan.getStallThreshold();

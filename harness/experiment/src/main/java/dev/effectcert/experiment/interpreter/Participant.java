@@ -1,0 +1,258 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.experiment.action.ActionContext;
+import dev.effectcert.experiment.interpreter.Approach.Start;
+import dev.effectcert.experiment.interpreter.Approach.Wave;
+import dev.effectcert.experiment.interpreter.state.Gate;
+import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One experiment on its way to a {@link Rendezvous}. Its workflow first waits at the start of its {@link Approach}, and is then
+ * <em>parked</em>: it waits at its point for the shared fault. Not thread-safe.
+ */
+final class Participant {
+    private final Interpreter interpreter;
+    private final Experiment experiment;
+    private final int injectionIndex;
+    private final Approach approach;
+    private final Recorder clock;
+    private final List<Gate> enteredGates = new ArrayList<>();
+    private final List<PendingResponse> heldAcks = new ArrayList<>();
+    /** When the message of the point came while the workflow still had to wait at its gate. */
+    private final List<Long> skippedTimesNs = new ArrayList<>();
+
+    private @Nullable Stopwatch holdAge;
+    private @Nullable SharedAction action;
+    private @Nullable Long faultCountAtArrival;
+    private boolean maySubmit;
+    private boolean hasLeftGate;
+    private boolean isReleased;
+    private boolean isDropped;
+
+    Participant(Interpreter interpreter, Experiment experiment, int injectionIndex, Approach approach, Recorder clock) {
+        this.interpreter = interpreter;
+        this.experiment = experiment;
+        this.injectionIndex = injectionIndex;
+        this.approach = approach;
+        this.clock = clock;
+        maySubmit = injectionIndex > 0 || hasLongApproach();
+    }
+
+    Injection getInjection() {
+        return experiment.injections().get(injectionIndex);
+    }
+
+    Wave getWave() {
+        return approach.getWave();
+    }
+
+    /** Returns whether the experiment itself holds its workflow for a lease or longer on the way, or the workflow waits. */
+    boolean hasLongApproach() {
+        Point point = approach.point();
+        return injectionIndex > 0
+                || experiment.precondition() == Precondition.SETTLED_STEP
+                || approach.isMessageAfterGate()
+                || (experiment.workflow().waitKind() != null
+                        && (point.computeLatestGate() > 0 || point.equals(Point.COMPLETION)));
+    }
+
+    /** A workflow with a short approach is submitted last, since a long wait at its gate would settle its earlier steps. */
+    void allowSubmission() {
+        maySubmit = true;
+    }
+
+    boolean holdsSubmission() {
+        return !isDropped && (!maySubmit || (waitsBeforeSubmission() && !hasLeftGate));
+    }
+
+    private boolean waitsBeforeSubmission() {
+        return injectionIndex == 0
+                && (approach.start() == Start.SUBMISSION
+                        || (approach.start() == Start.ACK
+                                && approach.point().computeLatestGate()
+                                        < experiment.workflow().firstTestedStep()));
+    }
+
+    void observeGate(Gate gate) {
+        if (approach.waitsAtGate(gate.step())) {
+            enteredGates.add(gate);
+        }
+    }
+
+    boolean holdsGate(Gate gate) {
+        return !isDropped && !hasLeftGate && enteredGates.contains(gate);
+    }
+
+    /** Returns whether this takes over {@code ack}, which follows the workflow's effect number {@code effectCount}. */
+    boolean takeAck(int effectCount, PendingResponse ack) {
+        if (isDropped
+                || isReleased
+                || approach.start() != Start.ACK
+                || effectCount != approach.point().step()) {
+            return false;
+        }
+        heldAcks.add(ack);
+        startHold();
+        return true;
+    }
+
+    /** Called when the workflow is at its point. Returns whether it must pass it, and await the next heartbeat. */
+    boolean skipPoint() {
+        if (isReleased
+                || !approach.isMessageAfterGate()
+                || streamHeldGates().allMatch(interpreter::holdsGateForInjection)) {
+            return false;
+        }
+        skippedTimesNs.add(clock.getTimeNs());
+        noteArrival();
+        return true;
+    }
+
+    SharedAction parkWorkflow(ActionContext context) {
+        action = new SharedAction(context);
+        if (!action.canWait()) {
+            startHold();
+        }
+        noteArrival();
+        sendAcks();
+        return action;
+    }
+
+    boolean isParked() {
+        return action != null;
+    }
+
+    SharedAction getAction() {
+        return Objects.requireNonNull(action);
+    }
+
+    /** Returns whether the workflow is parked, or waits at its start for nothing but the others. */
+    boolean detectArrival() {
+        boolean hasArrived = isParked()
+                || waitsBeforeSubmission()
+                || isPeriodic()
+                || !heldAcks.isEmpty()
+                || streamHeldGates().anyMatch(gate -> !interpreter.holdsGateAlone(gate));
+        if (hasArrived) {
+            noteArrival();
+        }
+        return hasArrived;
+    }
+
+    /** Returns the host that runs the workflow, if it waits at its point or at a gate. */
+    Optional<Integer> findHost() {
+        return action != null
+                ? Optional.of(action.getContext().getHost())
+                : interpreter.listHeldGates().stream()
+                        .findFirst()
+                        .map(gate -> gate.sender().host());
+    }
+
+    /** Returns whether some host may be about to claim a step of the workflow. */
+    boolean isMoving() {
+        return !holdsSubmission() && findHost().isEmpty();
+    }
+
+    /** Returns how long an ack or a message has been held, against which the engine's timeouts run. */
+    Optional<Duration> findHoldTime() {
+        return Optional.ofNullable(holdAge).map(Stopwatch::getElapsedTime);
+    }
+
+    boolean isPeriodic() {
+        return skippedTimesNs.size() > 1;
+    }
+
+    /** Must be periodic. */
+    Duration getPeriod() {
+        return Duration.ofNanos(skippedTimesNs.getLast() - skippedTimesNs.get(skippedTimesNs.size() - 2));
+    }
+
+    /** Must be periodic. */
+    Duration predictTimeToPoint() {
+        return getPeriod().minusNanos(clock.getTimeNs() - skippedTimesNs.getLast());
+    }
+
+    void startWave(Wave wave) {
+        hasLeftGate |= approach.start() == Start.ACK;
+        if (wave != getWave() || isParked()) {
+            return;
+        }
+        if (skippedTimesNs.size() == 1) {
+            // The message was no heartbeat, and a later one of its shape is another operation.
+            dropExperiment();
+        }
+        isReleased = true;
+        hasLeftGate = !isPeriodic();
+        sendAcks();
+    }
+
+    boolean hasFinishedWave(Wave wave) {
+        return isParked()
+                || (wave != getWave()
+                        && (wave != Wave.UNHINDERED || approach.start() != Start.ACK || !heldAcks.isEmpty()));
+    }
+
+    /** Returns whether the wait for the others has changed nothing: no earlier fault has ended, and no step has begun again. */
+    boolean isUndisturbed() {
+        return Objects.equals(faultCountAtArrival, interpreter.countUnreleasedFaults())
+                && (injectionIndex > 0 || interpreter.listHeldGates().stream().noneMatch(Gate::isRepeat));
+    }
+
+    /** The workflow goes on without any further fault of its own. */
+    void dropExperiment() {
+        isDropped = true;
+        sendAcks();
+        interpreter.cancelInjections();
+        if (action != null) {
+            action.cancelAction();
+        }
+    }
+
+    /** Withdraws an experiment whose fault is in effect. */
+    void withdrawExperiment(String cause) {
+        interpreter.cancelInjections();
+        interpreter.recordInapplicability(injectionIndex, cause);
+    }
+
+    boolean isDropped() {
+        return isDropped;
+    }
+
+    boolean hasMissedPoint() {
+        return !isParked() && !interpreter.awaitsPoint();
+    }
+
+    private Stream<Gate> streamHeldGates() {
+        return interpreter.listHeldGates().stream().filter(this::holdsGate);
+    }
+
+    private void noteArrival() {
+        if (faultCountAtArrival == null) {
+            faultCountAtArrival = interpreter.countUnreleasedFaults();
+        }
+    }
+
+    private void startHold() {
+        if (holdAge == null) {
+            holdAge = new Stopwatch(clock);
+        }
+    }
+
+    private void sendAcks() {
+        heldAcks.forEach(PendingResponse::sendResponse);
+        heldAcks.clear();
+    }
+}

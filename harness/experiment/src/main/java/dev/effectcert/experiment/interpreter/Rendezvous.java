@@ -1,0 +1,291 @@
+package dev.effectcert.experiment.interpreter;
+
+import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.action.Action;
+import dev.effectcert.experiment.action.Actions;
+import dev.effectcert.experiment.interpreter.Approach.Wave;
+import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.BatchKey;
+import dev.effectcert.proxy.message.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the workflows of a round to their points for one injection, and applies one fault to those that are parked in time. The others
+ * are dropped. Not thread-safe.
+ */
+final class Rendezvous {
+    private enum Phase {
+        /** The workflows run to the starts of their approaches. */
+        GATHERING,
+        /** They leave these in waves. */
+        PARKING,
+        APPLIED
+    }
+
+    private final List<Participant> participants;
+    private final ActionKind action;
+    private final HoldTimes times;
+    private final Duration longApproachTime;
+    private final RivalHold rivals;
+    private final boolean isFirst;
+    private final Recorder clock;
+    /** Since the last arrival, or since the wave began. */
+    private final Stopwatch sinceProgress;
+
+    private final Iterator<Wave> laterWaves = List.of(Wave.values()).iterator();
+    private Phase phase = Phase.GATHERING;
+    private Wave wave = Wave.UNHINDERED;
+    private int arrivalCount;
+    private boolean areAllSubmitted;
+    private boolean wasMoving;
+    private @Nullable SharedRelease release;
+
+    /**
+     * @param waitTime the longest timer of the workflows
+     * @param isFirst whether no injection precedes this one
+     */
+    Rendezvous(
+            List<Participant> participants,
+            HoldTimes times,
+            Duration waitTime,
+            RivalHold rivals,
+            boolean isFirst,
+            Recorder clock) {
+        this.participants = new ArrayList<>(participants);
+        this.times = times;
+        this.rivals = rivals;
+        this.isFirst = isFirst;
+        this.clock = clock;
+        action = participants.getFirst().getInjection().action();
+        longApproachTime = times.getExpiryTime().plus(times.getHeartbeatTime()).plus(waitTime);
+        sinceProgress = new Stopwatch(clock);
+        areAllSubmitted = !isFirst;
+    }
+
+    boolean isParking() {
+        return phase == Phase.PARKING;
+    }
+
+    boolean awaitsHeartbeat() {
+        return phase == Phase.GATHERING
+                && areAllSubmitted
+                && participants.stream().anyMatch(Participant::isPeriodic);
+    }
+
+    /** Must be called if the round's workflows start late. */
+    void restartTimeout() {
+        sinceProgress.restart();
+    }
+
+    boolean isApplied() {
+        return phase == Phase.APPLIED;
+    }
+
+    /** Returns whether the interpreters must act on a change at once. */
+    boolean advanceRendezvous() {
+        if (phase == Phase.APPLIED) {
+            return release != null && release.advanceRelease();
+        }
+        dropParticipants(participant -> participant.isDropped() || participant.hasMissedPoint());
+        return phase == Phase.GATHERING ? gatherWorkflows() : parkWorkflows();
+    }
+
+    private boolean gatherWorkflows() {
+        List<Participant> pending = participants.stream()
+                .filter(participant -> !participant.detectArrival())
+                .toList();
+        if (arrivalCount != participants.size() - pending.size()) {
+            arrivalCount = participants.size() - pending.size();
+            sinceProgress.restart();
+        }
+        boolean awaitsLongApproach = pending.stream().anyMatch(Participant::hasLongApproach);
+        boolean isOverdue = (isFirst || arrivalCount > 0)
+                && sinceProgress.hasReached(
+                        awaitsLongApproach
+                                ? longApproachTime
+                                : times.getReactionTime().multipliedBy(2));
+        if (isOverdue) {
+            dropParticipants(
+                    participant -> pending.contains(participant) && (areAllSubmitted || participant.hasLongApproach()));
+        }
+        boolean isUrgent = findHoldTime().isPresent();
+        boolean startsSubmissions = !areAllSubmitted && (isOverdue || isUrgent || !awaitsLongApproach);
+        if (startsSubmissions) {
+            areAllSubmitted = true;
+            participants.forEach(Participant::allowSubmission);
+            sinceProgress.restart();
+        }
+        if (isUrgent || (!startsSubmissions && (isOverdue || (pending.isEmpty() && isHeartbeatNear())))) {
+            phase = Phase.PARKING;
+            findOwner().ifPresent(this::holdRivals);
+            startWave(laterWaves.next());
+            return true;
+        }
+        steerClaims();
+        return startsSubmissions;
+    }
+
+    /** A heartbeat cannot be brought about, so the parking begins shortly before the next one. */
+    private boolean isHeartbeatNear() {
+        Duration third = times.getParkingTime().dividedBy(3);
+        return participants.stream()
+                .filter(Participant::isPeriodic)
+                .findFirst()
+                .map(participant -> {
+                    Duration lead = participant.predictTimeToPoint();
+                    return lead.compareTo(third.multipliedBy(2)) <= 0
+                            && (lead.compareTo(third) >= 0
+                                    || participant.getPeriod().compareTo(third.multipliedBy(2)) <= 0);
+                })
+                .orElse(true);
+    }
+
+    /** After an earlier fault, the engine alone chooses the successors. */
+    private void steerClaims() {
+        boolean isMoving = isFirst && participants.stream().anyMatch(Participant::isMoving);
+        if (isMoving && !wasMoving) {
+            findOwner().ifPresent(this::holdRivals);
+        } else if (!isMoving) {
+            rivals.releasePolls();
+        }
+        wasMoving = isMoving;
+    }
+
+    /** Returns the host that runs the most workflows, or else the one that gets the submissions. */
+    private Optional<Integer> findOwner() {
+        return findMostFrequent(participants.stream().flatMap(participant -> participant.findHost().stream()))
+                .or(() -> isFirst ? Optional.of(TestedWorkflow.FIRST_HOST) : Optional.empty());
+    }
+
+    private void holdRivals(int owner) {
+        if (hitsOneHost()) {
+            rivals.holdPolls(owner);
+        }
+    }
+
+    private boolean hitsOneHost() {
+        return BatchKey.classifyAction(action) == BatchKey.Sharing.HOST;
+    }
+
+    private void startWave(Wave nextWave) {
+        wave = nextWave;
+        sinceProgress.restart();
+        participants.forEach(participant -> participant.startWave(nextWave));
+    }
+
+    private boolean parkWorkflows() {
+        boolean isLastWave = !laterWaves.hasNext();
+        Duration deadline =
+                times.getParkingTime().multipliedBy(wave.getDeadlinePercent()).dividedBy(100);
+        boolean isOverdue = findHoldTime()
+                .map(holdTime -> holdTime.compareTo(deadline) >= 0)
+                .orElseGet(() -> sinceProgress.hasReached(isLastWave ? longApproachTime : times.getReactionTime()));
+        // Behind a held reply, a later request comes only on another connection, which the next wave does not block.
+        boolean isWaveOver = (wave == Wave.LATER_REQUESTS && hasParkedReply())
+                || participants.stream()
+                        .allMatch(
+                                participant -> isLastWave ? participant.isParked() : participant.hasFinishedWave(wave));
+        if (!isOverdue && !isWaveOver) {
+            return false;
+        }
+        if (isLastWave) {
+            applyFault();
+        } else {
+            startWave(laterWaves.next());
+        }
+        return true;
+    }
+
+    private boolean hasParkedReply() {
+        return participants.stream()
+                .anyMatch(participant -> participant.isParked()
+                        && (participant.getWave() == Wave.LATER_REPLIES
+                                || participant.getWave() == Wave.FIRST_REPLIES));
+    }
+
+    private Optional<Duration> findHoldTime() {
+        return participants.stream()
+                .flatMap(participant -> participant.findHoldTime().stream())
+                .max(Comparator.naturalOrder());
+    }
+
+    private void applyFault() {
+        phase = Phase.APPLIED;
+        rivals.releasePolls();
+        dropParticipants(participant -> !participant.isParked()
+                || !participant.isUndisturbed()
+                || participant.findHoldTime().orElse(Duration.ZERO).compareTo(times.getSettleTime()) > 0);
+        if (hitsOneHost()) {
+            findMostFrequent(participants.stream().map(Rendezvous::getSender))
+                    .ifPresent(owner -> dropParticipants(
+                            participant -> !getSender(participant).equals(owner)));
+        }
+        if (action == ActionKind.DELAY_MESSAGE) {
+            dropForeignHeartbeats();
+        }
+        if (participants.isEmpty()) {
+            return;
+        }
+        List<Action> faults = Actions.applySharedAction(
+                participants.getFirst().getInjection(),
+                participants.stream()
+                        .map(participant -> participant.getAction().getContext())
+                        .toList());
+        for (int index = 0; index < faults.size(); index++) {
+            participants.get(index).getAction().setFault(faults.get(index));
+        }
+        release = new SharedRelease(participants, times, clock);
+    }
+
+    /** A delayed heartbeat may end the lease of a workflow whose own delayed message, on another connection, would not. */
+    private void dropForeignHeartbeats() {
+        List<Long> connectionIds = participants.stream()
+                .filter(participant -> !participant.isPeriodic())
+                .map(participant -> getMessage(participant).connectionId())
+                .toList();
+        dropParticipants(participant -> participant.isPeriodic()
+                && connectionIds.stream()
+                        .anyMatch(id -> id != getMessage(participant).connectionId()));
+    }
+
+    private void dropParticipants(Predicate<Participant> isDropped) {
+        List<Participant> dropped = participants.stream().filter(isDropped).toList();
+        participants.removeAll(dropped);
+        dropped.forEach(Participant::dropExperiment);
+    }
+
+    private static Sender getSender(Participant participant) {
+        return participant.getAction().getContext().trigger().sender();
+    }
+
+    private static Message getMessage(Participant participant) {
+        return Objects.requireNonNull(
+                participant.getAction().getContext().trigger().message());
+    }
+
+    private static <T> Optional<T> findMostFrequent(Stream<T> values) {
+        return values
+                .collect(Collectors.groupingBy(Function.identity(), LinkedHashMap::new, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+    }
+}
