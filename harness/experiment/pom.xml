@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>dev.effectcert</groupId>
+      <artifactId>effectcert-verdict</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.effectcert</groupId>
       <artifactId>effectcert-evidence</artifactId>
       <type>test-jar</type>
       <scope>test</scope>

@@ -59,7 +59,7 @@ final class CellWork implements TaskWork {
             startCell(job);
         }
         usage.setState(CellCapacity.State.WORKING);
-        JobRunner.JobReport report = runner.runJob(job);
+        JobRunner.JobReport report = runner.runBatch(item.listJobs());
         usage.setState(CellCapacity.State.IDLE);
         // A special cell may be spent by design, as after a jump of its clocks.
         if (!isSpecial) {
@@ -71,7 +71,7 @@ final class CellWork implements TaskWork {
         return new WorkReport(
                 report.needsRetry() || cell.isStopped(),
                 !cell.isReusable() || abandonCause.isPresent(),
-                WorkItems.fromJobs(report.followUps()),
+                WorkItems.fromBatches(report.followUps()),
                 abandonCause.isPresent());
     }
 

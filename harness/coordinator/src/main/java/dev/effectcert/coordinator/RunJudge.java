@@ -1,5 +1,7 @@
 package dev.effectcert.coordinator;
 
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkItems;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.coordinator.task.WorkResult;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,7 +106,9 @@ public final class RunJudge implements AutoCloseable {
             return Collections.nCopies(fencedTask.attempts().size(), WorkResult.BLOCKED);
         }
         List<WorkResult> results = fencedTask.attempts().stream()
-                .map(attempt -> convertResult(judged.evaluateItem(attempt.item().id()), attempt.report()))
+                .map(attempt -> attempt.item().isBatch()
+                        ? evaluateBatch(judged, attempt)
+                        : convertResult(judged.evaluateItem(attempt.item().id()), attempt.report()))
                 .toList();
         if (!evidence.getRun().hasMainDeployment()) {
             getExporter(fencedTask).setCellTraits(judged.getCellTraits());
@@ -228,6 +233,23 @@ public final class RunJudge implements AutoCloseable {
             LOG.warn("Judging {} failed", task.getRun().runId(), e);
             return null;
         }
+    }
+
+    /** The jobs that the report has passed on to other items need no result here, but their findings and failures count. */
+    private static WorkResult evaluateBatch(JudgedTask judged, TaskRecord.Attempt attempt) {
+        List<WorkItem> ownItems = WorkItems.splitBatch(attempt.item(), attempt.report());
+        List<ItemResult> results = WorkItems.splitBatch(attempt.item(), null).stream()
+                .map(item -> {
+                    ItemResult result = judged.evaluateItem(item.id());
+                    boolean isOpen = result == ItemResult.MISSED || result == ItemResult.INCONCLUSIVE;
+                    return isOpen && !ownItems.contains(item) ? ItemResult.SETTLED : result;
+                })
+                .toList();
+        return results.stream()
+                .filter(result -> result != ItemResult.SETTLED)
+                .min(Comparator.naturalOrder())
+                .map(result -> convertResult(result, /* report= */ null))
+                .orElse(WorkResult.PASSED);
     }
 
     private static WorkResult convertResult(ItemResult result, @Nullable WorkReport report) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param runId letters, digits and hyphens
  * @param laneCount the number of independent writers in each gateway; each has one stream on every shard
  * @param upgradeFrom the build from which the upgrade experiments start; null for none
- * @param replay the only experiment of a run that has one cell and no main deployment
+ * @param replay the only required experiment of a run that has no main deployment
+ * @param replayBatch the batch in which {@code replay} runs, or null if it runs alone
  * @param cellAgentCount only in data of earlier releases: how many of the agents, the last ones, held only cells
  * @param task null unless this describes one task of a run
  * @param sharedNetworkCause why the hosts and services share the machine's network and files; null if each has namespaces
@@ -39,6 +40,7 @@ public record RunDescription(
         int laneCount,
         int shardCount,
         @Nullable Experiment replay,
+        @Nullable List<Experiment> replayBatch,
         @Nullable Integer cellAgentCount,
         @Nullable Task task,
         @Nullable String sharedNetworkCause) {
@@ -71,6 +73,7 @@ public record RunDescription(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -85,6 +88,10 @@ public record RunDescription(
     }
 
     public RunDescription withReplay(@Nullable Experiment experiment) {
+        return withReplay(experiment, null);
+    }
+
+    public RunDescription withReplay(@Nullable Experiment experiment, @Nullable List<Experiment> batch) {
         return new RunDescription(
                 runId,
                 harnessVersion,
@@ -97,6 +104,7 @@ public record RunDescription(
                 laneCount,
                 shardCount,
                 experiment,
+                batch,
                 cellAgentCount,
                 task,
                 sharedNetworkCause);
@@ -116,6 +124,7 @@ public record RunDescription(
                 hasMainDeployment ? laneCount : 1,
                 shardCount,
                 replay,
+                replayBatch,
                 null,
                 new Task(number, hasMainDeployment),
                 sharedNetworkCause);
@@ -153,6 +162,7 @@ public record RunDescription(
                 laneCount,
                 shardCount,
                 replay,
+                replayBatch,
                 cellAgentCount,
                 task,
                 cause);

@@ -132,12 +132,25 @@ public record Profile(
      * @param pairsPerFault with how many second faults each single fault is paired
      * @param samplePercent the seeded share of the enumerated experiments that runs
      * @param filter if present, only the experiments whose description contains a match of this regular expression run
+     * @param batchSize the most experiments that share their faults; null in the profile of a run from before version 0.5.0
      */
     public record Experiments(
             boolean enabled,
             int pairsPerFault,
             int samplePercent,
-            @Nullable String filter) {
+            @Nullable String filter,
+            @Nullable Integer batchSize) {
+        public static final int MAX_BATCH_SIZE = 64;
+
+        /** Creates settings under which every experiment runs alone. */
+        public Experiments(boolean enabled, int pairsPerFault, int samplePercent, @Nullable String filter) {
+            this(enabled, pairsPerFault, samplePercent, filter, null);
+        }
+
+        public int resolveBatchSize() {
+            return Objects.requireNonNullElse(batchSize, 1);
+        }
+
         public Predicate<Experiment> compileFilter() {
             Predicate<String> matcher =
                     Pattern.compile(Objects.requireNonNullElse(filter, "")).asPredicate();

@@ -18,6 +18,10 @@ public final class ProfileStrength {
             profile -> profile.findExperiments()
                     .map(Profile.Experiments::pairsPerFault)
                     .orElse(-1),
+            // A sibling in a batch can hide a defect.
+            profile -> -profile.findExperiments()
+                    .map(Profile.Experiments::resolveBatchSize)
+                    .orElse(1),
             profile -> profile.windows().quietFloor().toMillis(),
             profile -> profile.windows().barrierTimeout().toMillis(),
             profile -> profile.windows().progressTimeout().toMillis(),

@@ -36,6 +36,8 @@ final class ProfileValidator {
         profile.findExperiments().ifPresent(experiments -> {
             checks.requireRange("experiments.pairsPerFault", experiments.pairsPerFault(), 0, 1000);
             checks.requireRange("experiments.samplePercent", experiments.samplePercent(), 1, 100);
+            checks.requireRange(
+                    "experiments.batchSize", experiments.resolveBatchSize(), 1, Profile.Experiments.MAX_BATCH_SIZE);
             validateFilter("experiments.filter", experiments.filter());
         });
         validateWindows(profile.windows());

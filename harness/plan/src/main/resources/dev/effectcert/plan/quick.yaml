@@ -28,6 +28,7 @@ experiments:
   enabled: false
   pairsPerFault: 1
   samplePercent: 100
+  batchSize: 1
 windows:
   quietFloor: 5s
   drainDeadline: 15s

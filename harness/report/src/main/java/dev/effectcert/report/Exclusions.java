@@ -34,7 +34,8 @@ final class Exclusions {
         if (run.replay() != null) {
             String template = verdict.counts().experiments() == 0
                     ? "Everything: only experiment %s was replayed, and it did not land."
-                    : "Anything but experiment %s, which was replayed alone.";
+                    : "Anything but experiment %s, which was replayed "
+                            + (run.replayBatch() == null ? "alone." : "in its batch.");
             return List.of(template.formatted(run.replay().computeId()));
         }
         Manifest manifest = run.manifest();
@@ -67,6 +68,11 @@ final class Exclusions {
         if (experiments != null && experiments.optionalNotLanded() > 0) {
             exclusions.add(Formats.formatQuantity(experiments.optionalNotLanded(), "optional experiment")
                     + " that did not land.");
+        }
+        Integer batchedCount = experiments == null ? null : experiments.landedInBatches();
+        if (batchedCount != null) {
+            exclusions.add("A defect that other workflows hide, in the %s that landed only in batches."
+                    .formatted(Formats.formatQuantity(batchedCount, "experiment")));
         }
         if (experiments != null && experiments.failedTraces() > 0) {
             exclusions.add("The experiments that %s would have given."

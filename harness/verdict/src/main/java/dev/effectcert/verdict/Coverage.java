@@ -65,6 +65,7 @@ public record Coverage(
      * @param drainUntested true if each host that was stopped gracefully at a gate exited before the gate opened, or else null
      * @param possibleFailovers the cells in which a further member served after a fault, or a link between members stayed closed; null if there is none
      * @param powerLoss null if the run planned none
+     * @param landedInBatches the experiments that landed in a batch and never alone; null if there is none
      */
     public record Experiments(
             int cells,
@@ -81,7 +82,8 @@ public record Coverage(
             @Nullable Boolean drainUntested,
             List<ClockFault> clockFaults,
             @Nullable Integer possibleFailovers,
-            @Nullable PowerLoss powerLoss) {}
+            @Nullable PowerLoss powerLoss,
+            @Nullable Integer landedInBatches) {}
 
     /**
      * The experiments in which each crash was a loss of power.

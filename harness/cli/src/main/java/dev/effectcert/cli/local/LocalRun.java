@@ -33,6 +33,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -55,7 +56,7 @@ public final class LocalRun {
     /** Checks the build and the machine, and claims {@code outputDirectory}, which may hold the interrupted run {@code runId}. It starts no process. */
     public LocalRun(String runId, PlanOptions options, Plan plan, LabSize size, Path outputDirectory)
             throws IOException {
-        this(runId, options, plan, size, outputDirectory, null);
+        this(runId, options, plan, size, outputDirectory, null, null);
     }
 
     /** With a {@code replay}, {@code plan} must be from {@link Plan#createForReplay}. */
@@ -65,7 +66,8 @@ public final class LocalRun {
             Plan plan,
             LabSize size,
             Path outputDirectory,
-            @Nullable Experiment replay)
+            @Nullable Experiment replay,
+            @Nullable List<Experiment> replayBatch)
             throws IOException {
         this.plan = plan;
         this.size = size;
@@ -84,7 +86,7 @@ public final class LocalRun {
                         size.laneCount(),
                         size.shardCount())
                 .withUpgradeFrom(options.loadPreviousBuild(plan.getManifest()))
-                .withReplay(replay)
+                .withReplay(replay, replayBatch)
                 .withSharedNetwork(
                         SharedNetwork.selectFallback(plan.getManifest(), replay == null && plan.isCertifying()));
         if (replay == null) {

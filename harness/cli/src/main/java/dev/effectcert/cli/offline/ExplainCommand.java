@@ -4,6 +4,7 @@ import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.bundle.Bundle;
+import dev.effectcert.evidence.experiment.BatchPosition;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.report.RunOutput;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -133,9 +135,10 @@ public final class ExplainCommand implements Callable<Integer> {
                                 result.experiment().describeExperiment()));
         result.findings().forEach(finding -> text.append(finding.message()).append('\n'));
         for (ExperimentResult.CellAttempt entry : result.attempts()) {
-            text.append("\nOn cell %s%s\n"
+            text.append("\nOn cell %s%s%s\n"
                             .formatted(
                                     entry.cell().getCell(),
+                                    describeBatch(entry.attempt().batch()),
                                     isJudged
                                             ? ": "
                                                     + Formats.formatConstant(
@@ -144,6 +147,10 @@ public final class ExplainCommand implements Callable<Integer> {
                     .append(formatEvents(CellHistories.describeAttempt(entry.cell(), entry.attempt())));
         }
         return text.toString();
+    }
+
+    private static String describeBatch(@Nullable BatchPosition batch) {
+        return batch == null ? "" : ", in a batch of " + batch.experiments().size();
     }
 
     private String formatEvents(List<StepEvent> events) {

@@ -16,6 +16,7 @@ import dev.effectcert.report.SigningKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,20 +31,25 @@ public record ExperimentReplay(String engine, @Nullable String upgradeFrom, Prof
     /** The replayed experiment, in the output directory, in the form that {@code selftest} reads. */
     private static final String EXPERIMENT_FILE = "experiment.json";
 
-    /** Runs {@code experiment} on a lab of its own. */
-    public RunResult runExperiment(Experiment experiment, Path outputDirectory)
+    /** Runs {@code experiment} on a lab of its own: in {@code batch}, which contains it, or else alone. */
+    public RunResult runExperiment(Experiment experiment, @Nullable List<Experiment> batch, Path outputDirectory)
             throws IOException, InterruptedException {
-        return createRun(experiment, outputDirectory).executeRun(SigningKey.generate(), _ -> {});
+        return createRun(experiment, batch, outputDirectory).executeRun(SigningKey.generate(), _ -> {});
     }
 
     public LocalRun createRun(Experiment experiment, Path outputDirectory) throws IOException {
+        return createRun(experiment, null, outputDirectory);
+    }
+
+    public LocalRun createRun(Experiment experiment, @Nullable List<Experiment> batch, Path outputDirectory)
+            throws IOException {
         Plan plan =
                 Plan.createForReplay(seed, profile, Manifests.load(EngineLocator.locateManifest(engine)), experiment);
         new FieldChecks("experiment " + experiment.computeId())
                 .require(upgradeFrom != null || !experiment.hasUpgrade(), "upgradeFrom", "is required for an upgrade");
         PlanOptions options = PlanOptions.of(engine, profile.name(), seed);
         options.setUpgradeFrom(upgradeFrom);
-        LocalRun run = new LocalRun(RunIds.generateId(), options, plan, LAB_SIZE, outputDirectory, experiment);
+        LocalRun run = new LocalRun(RunIds.generateId(), options, plan, LAB_SIZE, outputDirectory, experiment, batch);
         Files.writeString(
                 outputDirectory.resolve(EXPERIMENT_FILE),
                 Json.MAPPER.valueToTree(experiment).toPrettyString() + "\n");

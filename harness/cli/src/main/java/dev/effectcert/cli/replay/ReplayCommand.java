@@ -18,6 +18,7 @@ import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.experiment.ExperimentResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "replay",
-        description = "Runs the experiment of one finding again, on one cell.",
+        description = "Runs the experiment of one finding again: alone, and then in its batch if it had one.",
         exitCodeListHeading = "Exit codes:%n",
         exitCodeList = {
             "0:the fault was applied, and no violation followed",
@@ -91,7 +92,8 @@ public final class ReplayCommand implements Callable<Integer> {
         Path manifestFile = EngineLocator.locateManifest(engine);
         isSameBuild = BuildDigest.matchesDigest(
                 manifestFile, Manifests.load(manifestFile).files(), run.buildDigest());
-        if (replayUntilFailure(engine, selection.experiments(), stored)) {
+        if (replayUntilFailure(engine, selection.experiments(), stored)
+                || replayBatch(engine, finding == null ? target : finding.experiment(), stored)) {
             return ExitCodes.FAIL;
         }
         int exitCode =
@@ -120,21 +122,40 @@ public final class ReplayCommand implements Callable<Integer> {
     /** Returns whether one of {@code experiments} failed. */
     private boolean replayUntilFailure(String engine, List<Experiment> experiments, StoredRun stored)
             throws IOException, InterruptedException {
-        RunDescription run = stored.getEvidence().getRun();
         for (Experiment experiment : experiments) {
             printText(
                     "Replaying experiment %s. %s\n".formatted(experiment.computeId(), experiment.describeExperiment()));
             Path directory = verdicts.isEmpty() ? outputDirectory : outputDirectory.resolve(experiment.computeId());
-            Profile profile = run.profile().withQuietFloor(ReplayWindow.computeQuietFloor(stored, experiment));
-            RunResult result = new ExperimentReplay(engine, selectUpgradeFrom(experiment), profile, run.seed())
-                    .runExperiment(experiment, directory);
-            verdicts.add(result.verdict());
-            printText(ReplaySummary.formatSummary(result, isSameBuild, directory));
-            if (result.verdict().outcome() == Outcome.FAIL) {
+            if (replayExperiment(engine, experiment, null, stored, directory)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** A defect may need the siblings that the experiment had. Returns false if it had none, or they do not fail either. */
+    private boolean replayBatch(String engine, @Nullable String experimentId, StoredRun stored)
+            throws IOException, InterruptedException {
+        ExperimentResult result =
+                experimentId == null ? null : stored.getCells().experiments().get(experimentId);
+        List<Experiment> batch = result == null ? List.of() : ReplaySelection.findBatch(result);
+        if (result == null || batch.size() < 2) {
+            return false;
+        }
+        printText("Replaying experiment %s in its batch of %d experiments.\n".formatted(experimentId, batch.size()));
+        return replayExperiment(engine, result.experiment(), batch, stored, outputDirectory.resolve("batch"));
+    }
+
+    private boolean replayExperiment(
+            String engine, Experiment experiment, @Nullable List<Experiment> batch, StoredRun stored, Path directory)
+            throws IOException, InterruptedException {
+        RunDescription run = stored.getEvidence().getRun();
+        Profile profile = run.profile().withQuietFloor(ReplayWindow.computeQuietFloor(stored, experiment));
+        RunResult result = new ExperimentReplay(engine, selectUpgradeFrom(experiment), profile, run.seed())
+                .runExperiment(experiment, batch, directory);
+        verdicts.add(result.verdict());
+        printText(ReplaySummary.formatSummary(result, isSameBuild, directory));
+        return result.verdict().outcome() == Outcome.FAIL;
     }
 
     private @Nullable String selectUpgradeFrom(Experiment experiment) throws IOException {

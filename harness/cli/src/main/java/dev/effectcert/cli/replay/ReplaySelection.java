@@ -1,6 +1,8 @@
 package dev.effectcert.cli.replay;
 
 import dev.effectcert.cli.offline.StoredRun;
+import dev.effectcert.evidence.experiment.BatchPosition;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
@@ -35,6 +37,22 @@ record ReplaySelection(List<Experiment> experiments, String explanation) {
                 .limit(MAX_ALTERNATIVES)
                 .map(List::getFirst)
                 .toList();
+    }
+
+    /** Returns the batch in which {@code result} got its first finding against the engine, or an empty list if it was alone then. */
+    static List<Experiment> findBatch(ExperimentResult result) {
+        return result.findings().stream()
+                .filter(ReplayWindow::isAgainstEngine)
+                .flatMap(finding -> result.attempts().stream()
+                        .filter(entry -> Integer.valueOf(entry.cell().getCell()).equals(finding.cell()))
+                        .map(ExperimentResult.CellAttempt::attempt)
+                        .filter(attempt -> attempt.records().stream()
+                                .anyMatch(record ->
+                                        Integer.valueOf(record.getStep()).equals(finding.step()))))
+                .findFirst()
+                .map(ExperimentAttempt::batch)
+                .map(BatchPosition::experiments)
+                .orElse(List.of());
     }
 
     private static List<ActionKind> listActions(Experiment experiment) {

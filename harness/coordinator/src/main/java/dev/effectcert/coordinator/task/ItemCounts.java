@@ -2,9 +2,11 @@ package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.experiment.scheduler.Job;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * How far a run's items are, for display.
@@ -28,19 +30,25 @@ public record ItemCounts(boolean hasMainWork, boolean hasCellWork, Progress.Expe
             }
         }
         attemptedItems.removeAll(openItems);
-        int finishedCount =
-                attemptedItems.stream().mapToInt(WorkItem::experimentCount).sum();
+        // A job that has not landed in its batch is in a further item too.
+        Set<Job> openJobs = collectExperiments(openItems);
+        Set<Job> finishedJobs = collectExperiments(attemptedItems);
+        finishedJobs.removeAll(openJobs);
         return new ItemCounts(
                 openItems.stream().anyMatch(WorkItem::needsMachines),
                 openItems.stream().anyMatch(item -> !item.needsMachines()),
                 new Progress.ExperimentCounts(
                         (int) attemptedItems.stream().filter(WorkItem::isTrace).count(),
-                        finishedCount,
-                        finishedCount
-                                + openItems.stream()
-                                        .mapToInt(WorkItem::experimentCount)
-                                        .sum(),
+                        finishedJobs.size(),
+                        finishedJobs.size() + openJobs.size(),
                         retryCount,
                         (int) tasks.stream().filter(task -> !task.hasMainWork()).count()));
+    }
+
+    private static Set<Job> collectExperiments(Set<WorkItem> items) {
+        return items.stream()
+                .flatMap(item -> item.listJobs().stream())
+                .filter(job -> !job.traced())
+                .collect(Collectors.toCollection(HashSet::new));
     }
 }

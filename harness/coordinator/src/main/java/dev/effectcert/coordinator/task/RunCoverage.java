@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkItems;
 import dev.effectcert.verdict.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
  */
 record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome outcome) {
     static final int MAX_ATTEMPT_COUNT = 6;
+    private static final int MAX_BATCH_ATTEMPT_COUNT = 2;
     private static final int MIN_PROCESS_FAILURE_COUNT = 2;
 
     private static final class ItemTally {
@@ -29,6 +31,8 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
         int processFailureCount;
         boolean isPending;
         boolean isCovered;
+        /** Whether it is a batch whose jobs have become items of their own. */
+        boolean isSplit;
     }
 
     static RunCoverage computeCoverage(ScheduledRun run, Collection<TaskRecord> tasks) {
@@ -43,6 +47,10 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
                 // The report that planned the item may not have been stored before a takeover.
                 ItemTally tally = tallies.computeIfAbsent(attempt.item(), _ -> new ItemTally());
                 outcomes.add(addAttempt(tally, attempt, task.hasCompleteSeal()));
+                if (needsSplit(tally, attempt)) {
+                    tally.isSplit = true;
+                    WorkItems.splitBatch(attempt.item(), attempt.report()).forEach(planner);
+                }
                 awaitsMainWork &= attempt.item().needsMachines() && attempt.report() == null;
                 if (attempt.report() != null) {
                     attempt.report().followUps().forEach(planner);
@@ -52,7 +60,7 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
         }
         List<WorkItem> queuedItems = new ArrayList<>();
         tallies.forEach((item, tally) -> {
-            if (!tally.isCovered) {
+            if (!tally.isCovered && !tally.isSplit) {
                 outcomes.add(Outcome.RUNNER_BLOCKED);
                 if (!run.skipsWork() && !tally.isPending && tally.attemptCount < MAX_ATTEMPT_COUNT) {
                     queuedItems.add(item);
@@ -67,6 +75,20 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
         return new RunCoverage(queuedItems, awaitsMainWork, Collections.min(outcomes));
     }
 
+    /**
+     * A batch is repeated whole once, since noise or a lost cell may have cost all of it. Then its jobs run alone, each with all its
+     * attempts. So do those of a batch in which a process failed, which shows whose fault made it fail.
+     */
+    private static boolean needsSplit(ItemTally tally, TaskRecord.Attempt attempt) {
+        if (!attempt.item().isBatch() || tally.isCovered) {
+            return false;
+        }
+        boolean hasEnded = attempt.result() != null
+                || (attempt.report() != null && attempt.report().needsRetry());
+        return attempt.result() == WorkResult.PROCESS_FAILED
+                || (hasEnded && tally.attemptCount >= MAX_BATCH_ATTEMPT_COUNT);
+    }
+
     /** Returns the best outcome that {@code attempt} allows. A finding counts from any task, but only a sealed one covers. */
     private static Outcome addAttempt(ItemTally tally, TaskRecord.Attempt attempt, boolean isSealed) {
         tally.attemptCount++;
@@ -77,6 +99,7 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
         }
         if (result == WorkResult.PROCESS_FAILED
                 && isSealed
+                && !attempt.item().isBatch()
                 && ++tally.processFailureCount >= MIN_PROCESS_FAILURE_COUNT) {
             result = WorkResult.BLOCKED;
         }

@@ -30,8 +30,10 @@ class RunCoverageTest {
                 .getScenarios()
                 .getFirst()
                 .experiment();
-        List<WorkItem> items = WorkItems.fromJobs(List.of(
-                new Job(experiment, false, false), new Job(experiment, true, true), new Job(experiment, false, true)));
+        List<WorkItem> items = WorkItems.fromBatches(List.of(
+                List.of(new Job(experiment, false, false)),
+                List.of(new Job(experiment, true, true)),
+                List.of(new Job(experiment, false, true))));
         ScheduledRun run = new ScheduledRun(
                 "run",
                 "red",

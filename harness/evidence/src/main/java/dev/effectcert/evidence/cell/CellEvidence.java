@@ -7,6 +7,7 @@ import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.CellEvent.CellStarted;
+import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
@@ -23,10 +24,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,15 +41,24 @@ public final class CellEvidence implements EvidenceSource {
     private static final RecordFilter FILTER =
             RecordFilter.selectRecords(new BitSet(), List.of(InCell.class, RunEvent.class, CanaryPlanted.class));
 
-    private final EvidenceSource source;
+    private final RunDescription run;
+    private final Plan runPlan;
+    private final Supplier<String> digest;
     private final int cell;
     private final List<EvidenceRecord> records;
     private final CellDeclarations declarations = new CellDeclarations();
     private final Plan plan;
 
     private CellEvidence(
-            EvidenceSource source, int cell, List<EvidenceRecord> cellRecords, List<EvidenceRecord> agentRecords) {
-        this.source = source;
+            RunDescription run,
+            Plan runPlan,
+            Supplier<String> digest,
+            int cell,
+            List<EvidenceRecord> cellRecords,
+            List<EvidenceRecord> agentRecords) {
+        this.run = run;
+        this.runPlan = runPlan;
+        this.digest = digest;
         this.cell = cell;
         List<EvidenceRecord> selectedRecords = new ArrayList<>(agentRecords);
         for (EvidenceRecord record : cellRecords) {
@@ -57,7 +69,28 @@ public final class CellEvidence implements EvidenceSource {
         }
         selectedRecords.sort(Comparator.comparing(EvidenceRecord::id));
         records = List.copyOf(selectedRecords);
-        plan = declarations.createPlan(source.getPlan(), getAgent());
+        plan = declarations.createPlan(runPlan, getAgent());
+    }
+
+    /** Returns the evidence that an agent has of a cell so far. {@code records} have no envelopes, and the cell's number is 0. */
+    public static CellEvidence createForRunningCell(RunDescription run, Plan runPlan, List<EvidenceRecord> records) {
+        return new CellEvidence(
+                run,
+                runPlan,
+                () -> "",
+                0,
+                records.stream()
+                        .sorted(Comparator.comparing(EvidenceRecord::id))
+                        .toList(),
+                List.of());
+    }
+
+    /** Returns the evidence as if the faults with {@code recordIds} had been declared, but never applied. */
+    public CellEvidence withoutFaultRecords(Set<RecordId> recordIds) {
+        List<EvidenceRecord> remaining = records.stream()
+                .filter(record -> !recordIds.contains(record.id()) || record.event() instanceof FaultDeclared)
+                .toList();
+        return new CellEvidence(run, runPlan, digest, cell, remaining, List.of());
     }
 
     /**
@@ -97,7 +130,9 @@ public final class CellEvidence implements EvidenceSource {
         return List.copyOf(recordsByCell.entrySet()).parallelStream()
                 .filter(cell -> cell.getValue().getFirst().event() instanceof CellStarted)
                 .map(cell -> new CellEvidence(
-                        source,
+                        source.getRun(),
+                        source.getPlan(),
+                        source::getDigest,
                         cell.getKey(),
                         cell.getValue(),
                         recordsByAgent.getOrDefault(
@@ -121,7 +156,7 @@ public final class CellEvidence implements EvidenceSource {
 
     /** Returns null in the evidence of an earlier release. */
     public @Nullable Integer findTaskNumber() {
-        return source.getRun().findTaskNumber();
+        return run.findTaskNumber();
     }
 
     public int getAgent() {
@@ -141,7 +176,7 @@ public final class CellEvidence implements EvidenceSource {
     /** Returns the description of the cell's task, whose profile does not describe the cell. */
     @Override
     public RunDescription getRun() {
-        return source.getRun();
+        return run;
     }
 
     /** Returns a plan with no races, and one host group whose index is the cell's agent. */
@@ -152,7 +187,7 @@ public final class CellEvidence implements EvidenceSource {
 
     @Override
     public String getDigest() {
-        return source.getDigest();
+        return digest.get();
     }
 
     /** All records are in the first stream of the cell's agent. No stream has a defect. */

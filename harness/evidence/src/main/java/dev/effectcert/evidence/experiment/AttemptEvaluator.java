@@ -28,26 +28,47 @@ import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
 import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
+import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the status of one attempt from its records, the first of which is its {@link ExperimentStarted}. */
 final class AttemptEvaluator {
+    /** In a batch, the proof of these must name the host at the experiment's own point. */
+    private static final Set<ActionKind> ACTIONS_ON_HOST_AT_POINT = EnumSet.of(
+            ActionKind.DELAY_MESSAGE,
+            ActionKind.DROP_MESSAGE,
+            ActionKind.DROP_NEXT_REQUESTS,
+            ActionKind.RESET_CONNECTIONS,
+            ActionKind.REJECT_REQUEST,
+            ActionKind.REJECT_EQUAL_REQUESTS,
+            ActionKind.REJECT_ALL_REQUESTS,
+            ActionKind.CRASH_HOST,
+            ActionKind.STOP_HOST,
+            ActionKind.PAUSE_HOST,
+            ActionKind.PARTITION_HOST,
+            ActionKind.WITHHOLD_ACK);
+
     private final List<EvidenceRecord> records;
     private final Experiment experiment;
+    private final @Nullable BatchPosition batch;
     private final Set<RecordId> usedProofs = new HashSet<>();
 
-    AttemptEvaluator(List<EvidenceRecord> records) {
+    AttemptEvaluator(List<EvidenceRecord> records, @Nullable BatchPosition batch) {
+        this.batch = batch;
         this.records = List.copyOf(records);
         experiment = ((ExperimentStarted) records.getFirst().event()).experiment();
     }
@@ -130,15 +151,42 @@ final class AttemptEvaluator {
         if (hasEvent(event -> event instanceof ActionInapplicable inapplicable && inapplicable.injection() == index)) {
             return Status.INAPPLICABLE;
         }
-        if (!hasEvent(new ActionApplied(index)::equals)) {
+        if (!hasEvent(event -> event instanceof ActionApplied applied && applied.injection() == index)) {
             return Status.ACTION_NOT_APPLIED;
         }
         ActionKind action = experiment.injections().get(index).action();
-        Status status = evaluateProof(getProofType(action), sincePoint);
+        int host = ((PointReached) sincePoint.getFirst().event()).host();
+        List<EvidenceRecord> candidates = sincePoint.stream()
+                .filter(record -> batch == null || isOwnProof(record, batch, action, host))
+                .toList();
+        Status status = evaluateProof(getProofType(action), candidates);
         // Its first fault is the hold, which finds no traffic if the members have no link. The crash follows.
         return action.crashesAfterHold() && status == Status.LANDED
-                ? evaluateProof(FaultDeclared.class, sincePoint)
+                ? evaluateProof(FaultDeclared.class, candidates)
                 : status;
+    }
+
+    /** Any other record could be that of a sibling's action, or of a workflow in the background. */
+    private static boolean isOwnProof(EvidenceRecord record, BatchPosition batch, ActionKind action, int host) {
+        if (BatchRecords.isAttributed(record.event())) {
+            return !batch.siblingFaults().contains(record.id())
+                    && (!ACTIONS_ON_HOST_AT_POINT.contains(action) || hitsHost(record.event(), host));
+        }
+        PlannedWorkflow workflow = batch.workflow();
+        return workflow != null
+                && (record.event() instanceof WorkflowEvent event
+                        ? event.workflow() == workflow.index()
+                        : BatchRecords.containsStep(workflow, record.getStep()));
+    }
+
+    private static boolean hitsHost(Event event, int host) {
+        return switch (event) {
+            case FaultDeclared(Fault fault) -> fault.hosts().contains(host);
+            case MessageHeld hold -> hold.sender().host() == host;
+            case ConnectionsReset reset -> reset.sender().host() == host;
+            case RequestRejected rejection -> rejection.sender().host() == host;
+            default -> false;
+        };
     }
 
     private Status evaluateProof(Class<? extends Event> proofType, List<EvidenceRecord> sincePoint) {
@@ -215,6 +263,6 @@ final class AttemptEvaluator {
     }
 
     private ExperimentAttempt createAttempt(Status status, String cause) {
-        return new ExperimentAttempt(experiment, status, cause, records);
+        return new ExperimentAttempt(experiment, status, cause, records, batch);
     }
 }

@@ -1,6 +1,8 @@
 package dev.effectcert.evidence.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.plan.experiment.Experiment;
@@ -9,15 +11,26 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of an experiment on a cell, and whether it landed. The scheduler retries by this status and the judge counts
- * by it. It never depends on whether a step was repeated.
+ * by it. Only in a batch can it depend on whether a step was repeated.
  *
  * @param cause a clause that says why the attempt did not land, or empty
- * @param records from the start of the experiment to its end
+ * @param records from the start of the experiment to its end, without those about the workflows of its siblings
+ * @param batch null if the experiment ran alone
  */
-public record ExperimentAttempt(Experiment experiment, Status status, String cause, List<EvidenceRecord> records) {
+public record ExperimentAttempt(
+        Experiment experiment,
+        Status status,
+        String cause,
+        List<EvidenceRecord> records,
+        @Nullable BatchPosition batch) {
     /** An action may meet no traffic by chance, so an experiment is waived only after this many inapplicable attempts. */
     public static final int MIN_INAPPLICABLE_COUNT = 2;
     /** A point may be missed by chance too, so an optional experiment is given up only after this many undisturbed attempts. */
@@ -30,6 +43,8 @@ public record ExperimentAttempt(Experiment experiment, Status status, String cau
         INAPPLICABLE,
         POINT_NOT_REACHED,
         ACTION_NOT_APPLIED,
+        /** It landed in a batch, but only a sibling's fault can explain what the engine did. */
+        UNEXPLAINED_IN_BATCH,
         LAB_NOISE,
         ENGINE_NOISE,
         UNFINISHED;
@@ -53,10 +68,38 @@ public record ExperimentAttempt(Experiment experiment, Status status, String cau
         List<NoisePeriod> noise = cellRecords.stream()
                 .flatMap(record -> NoisePeriod.findNoise(record, stallThreshold).stream())
                 .toList();
+        return listWindows(cellRecords).stream()
+                .flatMap(window -> window.getFirst().event() instanceof BatchStarted
+                        ? new BatchRecords(window).evaluateAttempts(noise).stream()
+                        : Stream.of(new AttemptEvaluator(window, null).evaluateAttempt(noise)))
+                .toList();
+    }
+
+    /**
+     * Returns {@code cellRecords} with each batch shown as one experiment: the one that tested {@code workflow}, or else the
+     * first. The faults of its siblings remain, and so does each record that {@code isRetained}.
+     */
+    public static List<EvidenceRecord> selectViewOfWorkflow(
+            List<EvidenceRecord> cellRecords, int workflow, Predicate<EvidenceRecord> isRetained) {
+        SortedMap<RecordId, EvidenceRecord> view = new TreeMap<>();
+        cellRecords.forEach(record -> view.put(record.id(), record));
+        for (List<EvidenceRecord> window : listWindows(cellRecords)) {
+            if (window.getFirst().event() instanceof BatchStarted) {
+                window.stream().filter(isRetained.negate()).forEach(record -> view.remove(record.id()));
+                new BatchRecords(window)
+                        .selectRecordsOfWorkflow(workflow)
+                        .forEach(record -> view.put(record.id(), record));
+            }
+        }
+        return List.copyOf(view.values());
+    }
+
+    /** Lists the records of each experiment that ran alone, and of each batch. */
+    private static List<List<EvidenceRecord>> listWindows(List<EvidenceRecord> cellRecords) {
         List<List<EvidenceRecord>> windows = new ArrayList<>();
         boolean isRunning = false;
         for (EvidenceRecord record : cellRecords) {
-            if (record.event() instanceof ExperimentStarted) {
+            if (record.event() instanceof ExperimentStarted || record.event() instanceof BatchStarted) {
                 windows.add(new ArrayList<>());
                 isRunning = true;
             }
@@ -65,9 +108,7 @@ public record ExperimentAttempt(Experiment experiment, Status status, String cau
                 isRunning = !(record.event() instanceof ExperimentEnded);
             }
         }
-        return windows.stream()
-                .map(window -> new AttemptEvaluator(window).evaluateAttempt(noise))
-                .toList();
+        return windows;
     }
 
     /** Returns the kind of noise among {@code cellRecords} that ended after {@code startNs}. The lab's takes precedence. */
@@ -81,5 +122,22 @@ public record ExperimentAttempt(Experiment experiment, Status status, String cau
 
     public boolean needsRetry() {
         return status.needsRetry();
+    }
+
+    public boolean isBatched() {
+        return batch != null;
+    }
+
+    /** A sibling may have caused a miss in a batch, so that neither uses up an attempt nor shows that an action is inapplicable. */
+    public static boolean isCounted(Status status, boolean isBatched) {
+        return !isBatched || status == Status.LANDED;
+    }
+
+    public boolean isCounted() {
+        return isCounted(status, isBatched());
+    }
+
+    public ExperimentAttempt withStatus(Status otherStatus, String otherCause) {
+        return new ExperimentAttempt(experiment, otherStatus, otherCause, records, batch);
     }
 }

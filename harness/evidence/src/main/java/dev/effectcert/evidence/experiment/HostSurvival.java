@@ -2,6 +2,7 @@ package dev.effectcert.evidence.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
@@ -28,6 +29,12 @@ public final class HostSurvival {
                 case ExperimentStarted _ -> {
                     latestAttempt = record.id();
                     survivingAttempts.add(latestAttempt);
+                    isRunning = true;
+                }
+                case BatchStarted _ -> {
+                    // An exit may follow from any experiment of the batch, and erases what the others have left.
+                    latestAttempt = null;
+                    survivingAttempts.add(record.id());
                     isRunning = true;
                 }
                 case ExperimentEnded _ -> isRunning = false;

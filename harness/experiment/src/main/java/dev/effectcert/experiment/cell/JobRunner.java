@@ -9,8 +9,10 @@ import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Gives the jobs of one cell their attempts. Its methods block, and one thread calls them at a time. */
@@ -21,6 +23,11 @@ public final class JobRunner {
     /** The experiments that this cell has reported as finished. */
     private final List<Job> finishedJobs = new ArrayList<>();
 
+    /** Each may be corrected once in a batch, and restaged once in one. After that it runs alone, under the limit of attempts. */
+    private final Set<Experiment> correctedExperiments = new HashSet<>();
+
+    private final Set<Experiment> restagedExperiments = new HashSet<>();
+
     private long lastAttemptEndNs = System.nanoTime();
     private volatile boolean isSkipping;
 
@@ -28,9 +35,9 @@ public final class JobRunner {
      * How a job ended.
      *
      * @param needsRetry whether it must run again, possibly on another cell
-     * @param followUps the experiments that follow from a trace
+     * @param followUps the batches that follow from a trace, or that take over the jobs which have not landed in a batch
      */
-    public record JobReport(boolean needsRetry, List<Job> followUps) {
+    public record JobReport(boolean needsRetry, List<List<Job>> followUps) {
         public static final JobReport RETRY = new JobReport(true, List.of());
     }
 
@@ -50,6 +57,23 @@ public final class JobRunner {
         JobReport report = job.traced() ? traceExperiment(job) : runExperiment(job);
         lastAttemptEndNs = System.nanoTime();
         return report;
+    }
+
+    /** Runs {@code batch} once, or its only job until that needs no further attempt. */
+    public JobReport runBatch(List<Job> batch) {
+        if (batch.size() == 1) {
+            return runJob(batch.getFirst());
+        }
+        if (!canContinue()) {
+            return JobReport.RETRY;
+        }
+        cell.runBatch(batch);
+        lastAttemptEndNs = System.nanoTime();
+        List<List<Job>> remainder = RetryRules.planRemainder(batch, cell.listOutcomes());
+        batch.stream()
+                .filter(job -> remainder.stream().noneMatch(part -> part.contains(job)))
+                .forEach(finishedJobs::add);
+        return new JobReport(false, remainder);
     }
 
     /** May be called from any thread. The attempt in progress still ends. */
@@ -82,18 +106,41 @@ public final class JobRunner {
 
     private List<Runnable> planAttempts(List<RetryRules.Outcome> outcomes) {
         Map<Experiment, List<Status>> statuses = RetryRules.groupStatuses(outcomes);
-        List<Runnable> corrections = finishedJobs.stream()
+        List<Job> corrections = finishedJobs.stream()
+                .distinct()
                 .filter(_ -> cell.isReusable())
                 .filter(job -> statuses.containsKey(job.experiment())
                         && RetryRules.needsAttempt(job, statuses.get(job.experiment())))
-                .<Runnable>map(job -> () -> cell.runJob(job))
                 .toList();
-        return !corrections.isEmpty()
-                ? corrections
-                : RetryRules.listRestagings(outcomes).stream()
-                        .map(experiment -> new Job(experiment, /* traced= */ false, /* required= */ true))
-                        .<Runnable>map(job -> () -> cell.restageJob(job))
-                        .toList();
+        if (!corrections.isEmpty()) {
+            return groupAttempts(corrections, correctedExperiments, cell::runJob, cell::runBatch);
+        }
+        List<Job> restagings = RetryRules.listRestagings(outcomes).stream()
+                .map(experiment -> new Job(experiment, /* traced= */ false, /* required= */ true))
+                .toList();
+        return groupAttempts(restagings, restagedExperiments, cell::restageJob, cell::restageBatch);
+    }
+
+    /** Batches the {@code jobs} that are not among the {@code repeatedExperiments}, and adds them to those. */
+    private List<Runnable> groupAttempts(
+            List<Job> jobs,
+            Set<Experiment> repeatedExperiments,
+            Consumer<Job> jobRunner,
+            Consumer<List<Job>> batchRunner) {
+        List<Job> newJobs = new ArrayList<>();
+        List<List<Job>> batches = new ArrayList<>();
+        for (Job job : jobs) {
+            if (repeatedExperiments.add(job.experiment())) {
+                newJobs.add(job);
+            } else {
+                batches.add(List.of(job));
+            }
+        }
+        batches.addAll(planner.regroupJobs(newJobs));
+        return batches.stream()
+                .<Runnable>map(batch ->
+                        batch.size() == 1 ? () -> jobRunner.accept(batch.getFirst()) : () -> batchRunner.accept(batch))
+                .toList();
     }
 
     private JobReport traceExperiment(Job job) {
@@ -105,7 +152,7 @@ public final class JobRunner {
             if (trace != null) {
                 List<Job> followUps = planner.listFollowUps(trace);
                 recordPlan(followUps);
-                return new JobReport(false, followUps);
+                return new JobReport(false, planner.planFollowUpBatches(followUps));
             }
         }
         return new JobReport(!cell.hasFailedTrace(job.experiment()), List.of());

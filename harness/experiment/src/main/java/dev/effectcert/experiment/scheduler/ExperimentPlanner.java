@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -26,7 +28,9 @@ public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
     /** Lists the traces, and the experiments that need none. */
     public List<Job> listInitialJobs() {
         if (run.replay() != null) {
-            return List.of(new Job(run.replay(), /* traced= */ false, /* required= */ true));
+            return Objects.requireNonNullElse(run.replayBatch(), List.of(run.replay())).stream()
+                    .map(experiment -> new Job(experiment, /* traced= */ false, experiment.equals(run.replay())))
+                    .toList();
         }
         boolean hasExperiments = run.profile().findExperiments().isPresent();
         List<Experiment> bases = hasExperiments
@@ -53,6 +57,37 @@ public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
                         selectSample(Enumerator.listOptional(
                                 run.manifest(), trace, run.seed(), getSettings().pairsPerFault())))
                 .toList();
+    }
+
+    /** Divides {@link #listInitialJobs} into batches. A batch of one job runs alone. */
+    public List<List<Job>> planInitialBatches() {
+        return run.replay() != null
+                ? List.of(listInitialJobs())
+                : createBatchPlanner().planBatches(listInitialJobs());
+    }
+
+    /** Divides the {@code followUps} of one trace into batches, without those that are initial jobs too. */
+    public List<List<Job>> planFollowUpBatches(List<Job> followUps) {
+        Set<Job> initialJobs = new HashSet<>(listInitialJobs());
+        return createBatchPlanner()
+                .planBatches(followUps.stream()
+                        .filter(job -> !initialJobs.contains(job))
+                        .toList());
+    }
+
+    /** Divides {@code jobs}, which have run before, into as few batches as possible. */
+    public List<List<Job>> regroupJobs(List<Job> jobs) {
+        return createBatchPlanner().groupJobs(jobs, Set.of());
+    }
+
+    private BatchPlanner createBatchPlanner() {
+        return new BatchPlanner(
+                run.seed(),
+                run.profile()
+                        .findExperiments()
+                        .map(Profile.Experiments::resolveBatchSize)
+                        .orElse(1),
+                scenarios.stream().map(Scenario::experiment).collect(Collectors.toSet()));
     }
 
     /** Returns the records from which the judge sees that one of {@code jobs} is missing. */

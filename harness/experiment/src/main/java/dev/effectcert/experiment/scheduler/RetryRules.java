@@ -6,9 +6,11 @@ import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.SurvivedFaults;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Says when an experiment gets a further attempt on its cell. Every method is a pure function. */
@@ -17,7 +19,11 @@ public final class RetryRules {
     private static final int MAX_ATTEMPTS = 6;
 
     /** {@code isErased} tells whether a host of the attempt's cell has exited since. */
-    public record Outcome(Experiment experiment, Status status, boolean isErased) {}
+    public record Outcome(Experiment experiment, Status status, boolean isErased, boolean isBatched) {
+        public Outcome(Experiment experiment, Status status, boolean isErased) {
+            this(experiment, status, isErased, false);
+        }
+    }
 
     private RetryRules() {}
 
@@ -50,10 +56,40 @@ public final class RetryRules {
                 .toList();
     }
 
+    /** Maps each experiment among {@code outcomes} to the statuses that {@link ExperimentAttempt#isCounted count}, which may be none. */
     public static Map<Experiment, List<Status>> groupStatuses(List<Outcome> outcomes) {
         return outcomes.stream()
                 .collect(Collectors.groupingBy(
-                        Outcome::experiment, Collectors.mapping(Outcome::status, Collectors.toList())));
+                        Outcome::experiment,
+                        Collectors.filtering(
+                                outcome -> ExperimentAttempt.isCounted(outcome.status(), outcome.isBatched()),
+                                Collectors.mapping(Outcome::status, Collectors.toList()))));
+    }
+
+    /**
+     * Returns the batches in which the jobs of {@code batch} run again that {@code outcomes} leave in need of an attempt. One that
+     * has missed without noise runs alone. Each batch is smaller than {@code batch}, so every job runs alone in the end.
+     */
+    public static List<List<Job>> planRemainder(List<Job> batch, List<Outcome> outcomes) {
+        Map<Experiment, List<Status>> statuses = groupStatuses(outcomes);
+        Set<Experiment> missed = outcomes.stream()
+                .filter(outcome -> !outcome.status().isDisturbed())
+                .map(Outcome::experiment)
+                .collect(Collectors.toSet());
+        List<List<Job>> batches = new ArrayList<>();
+        List<Job> disturbed = new ArrayList<>();
+        for (Job job : batch) {
+            if (needsAttempt(job, statuses.getOrDefault(job.experiment(), List.of()))) {
+                if (missed.contains(job.experiment())) {
+                    batches.add(List.of(job));
+                } else {
+                    disturbed.add(job);
+                }
+            }
+        }
+        batches.addAll(
+                BatchPlanner.splitEvenly(disturbed, Math.ceilDiv(disturbed.size(), Math.ceilDiv(batch.size(), 2))));
+        return batches;
     }
 
     private static boolean isOpen(List<Status> statuses) {

@@ -25,7 +25,10 @@ import dev.effectcert.protocol.manifest.Manifests;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,11 +38,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 class JobRunnerTest {
     private static final Manifest MANIFEST = Manifests.load(Path.of("../../engines/reference/engine.yaml"));
     private static final ExperimentPlanner PLANNER = new ExperimentPlanner(
-            new RunDescription("run", "test", "sha256:0", 1, MANIFEST, Profiles.load(Profiles.THOROUGH), 1, 1, 1),
+            new RunDescription(
+                    "run",
+                    "test",
+                    "sha256:0",
+                    1,
+                    MANIFEST,
+                    Profiles.parseYaml("test", "experiments: {batchSize: 64}"),
+                    1,
+                    1,
+                    1),
             List.of());
     private static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
     private static final Job RESET = createJob(GATE, ActionKind.RESET_CONNECTIONS, true);
     private static final Job TRACE = PLANNER.listInitialJobs().getFirst();
+    private static final List<Job> PAUSES = Stream.of(0, 1)
+            .flatMap(step -> Stream.of(Point.atStep(Point.Kind.GATE, step), Point.atStep(Point.Kind.EFFECT, step)))
+            .map(point -> createJob(point, ActionKind.PAUSE_HOST, true))
+            .toList();
     private static final JobReport FINISHED = new JobReport(false, List.of());
 
     /** Each job that is not restaged restarts the hosts first. */
@@ -47,7 +63,10 @@ class JobRunnerTest {
         final List<Outcome> outcomes = new ArrayList<>();
         final List<Experiment> restaged = new ArrayList<>();
         final List<Event> events = new ArrayList<>();
+        final List<List<Job>> restagedBatches = new ArrayList<>();
+        final Map<Job, Status> statusesInBatch = new HashMap<>();
         Status status = Status.LANDED;
+        boolean erasesBatches;
         int maxJobCount = Integer.MAX_VALUE;
         boolean hasFailedTrace;
         boolean hasFailedOver;
@@ -59,7 +78,8 @@ class JobRunnerTest {
 
         @Override
         public JobResult runJob(Job job) {
-            outcomes.replaceAll(outcome -> new Outcome(outcome.experiment(), outcome.status(), true));
+            outcomes.replaceAll(
+                    outcome -> new Outcome(outcome.experiment(), outcome.status(), true, outcome.isBatched()));
             outcomes.add(new Outcome(job.experiment(), status, false));
             boolean hasTrace = job.traced() && status == Status.LANDED;
             return new JobResult(
@@ -71,6 +91,20 @@ class JobRunnerTest {
             restaged.add(job.experiment());
             outcomes.add(new Outcome(job.experiment(), status, false));
             return new JobResult(job, status, null);
+        }
+
+        @Override
+        public void runBatch(List<Job> jobs) {
+            outcomes.replaceAll(
+                    outcome -> new Outcome(outcome.experiment(), outcome.status(), true, outcome.isBatched()));
+            jobs.forEach(job -> outcomes.add(
+                    new Outcome(job.experiment(), statusesInBatch.getOrDefault(job, status), false, true)));
+        }
+
+        @Override
+        public void restageBatch(List<Job> jobs) {
+            restagedBatches.add(jobs);
+            jobs.forEach(job -> outcomes.add(new Outcome(job.experiment(), status, erasesBatches, true)));
         }
 
         @Override
@@ -221,14 +255,19 @@ class JobRunnerTest {
 
     @Test
     void shouldRecordEveryExperimentThatItReports() {
+        runner.startCell();
         JobReport report = runner.runJob(TRACE);
 
-        assertThat(report.followUps())
+        assertThat(Stream.concat(report.followUps().stream(), PLANNER.planInitialBatches().stream())
+                        .flatMap(List::stream)
+                        .filter(job -> !job.traced()))
                 .anyMatch(Job::required)
                 .containsExactlyInAnyOrderElementsOf(cell.events.stream()
+                        .filter(ExperimentsPlanned.class::isInstance)
                         .map(ExperimentsPlanned.class::cast)
                         .flatMap(planned -> planned.experiments().stream()
                                 .map(experiment -> new Job(experiment, false, planned.required())))
+                        .distinct()
                         .toList());
     }
 
@@ -240,6 +279,52 @@ class JobRunnerTest {
 
         assertThat(runner.runJob(TRACE)).isEqualTo(new JobReport(!hasFailedTrace, List.of()));
         assertThat(cell.outcomes).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INAPPLICABLE", "POINT_NOT_REACHED", "ACTION_NOT_APPLIED", "UNEXPLAINED_IN_BATCH"})
+    void shouldPassOnAMissOfABatchToRunAlone(Status status) {
+        cell.statusesInBatch.put(PAUSES.get(1), status);
+        cell.statusesInBatch.put(PAUSES.get(2), status);
+        runner.runBatch(PAUSES);
+
+        assertThat(runner.runBatch(PAUSES))
+                .isEqualTo(new JobReport(false, List.of(PAUSES.subList(1, 2), PAUSES.subList(2, 3))));
+    }
+
+    @Test
+    void shouldPassOnADisturbedBatchInHalves() {
+        cell.status = Status.LAB_NOISE;
+
+        assertThat(runner.runBatch(PAUSES))
+                .isEqualTo(new JobReport(false, List.of(PAUSES.subList(0, 2), PAUSES.subList(2, 4))));
+        assertThat(runner.runBatch(PAUSES.subList(0, 2)).followUps())
+                .containsExactly(PAUSES.subList(0, 1), PAUSES.subList(1, 2));
+    }
+
+    @Test
+    void shouldRepeatABatchThatALaterRecordDiscards() {
+        assertThat(runner.runBatch(PAUSES)).isEqualTo(FINISHED);
+        cell.outcomes.replaceAll(outcome -> new Outcome(outcome.experiment(), Status.LAB_NOISE, false, true));
+
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.outcomes)
+                .filteredOn(outcome -> outcome.status() == Status.LANDED && outcome.isBatched())
+                .hasSameSizeAs(PAUSES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 4"})
+    void shouldRestageAnErasedBatchOnceAndThenEachJobAlone(boolean erasesBatches, int expectedAloneCount) {
+        runner.runBatch(PAUSES);
+        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+        cell.erasesBatches = erasesBatches;
+
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.restagedBatches).containsExactly(PAUSES);
+        assertThat(cell.restaged).hasSize(expectedAloneCount);
     }
 
     private static Job createJob(Point point, ActionKind action, boolean isRequired) {

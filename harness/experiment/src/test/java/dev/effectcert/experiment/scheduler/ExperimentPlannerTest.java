@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
@@ -17,9 +18,14 @@ import dev.effectcert.protocol.manifest.Manifests;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExperimentPlannerTest {
     private static final Manifest MANIFEST = Manifests.load(Path.of("../../engines/reference/engine.yaml"));
@@ -93,6 +99,63 @@ class ExperimentPlannerTest {
         assertThat(ordinaryJobs.getFirst().experiment().workflow().stepCount()).isEqualTo(1000);
         assertThat(ordinaryJobs.getLast().experiment().injections())
                 .allMatch(injection -> injection.release() == Release.AT_ONCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 64})
+    void shouldPlanTheSameJobsUnderEveryBatchSize(int batchSize) {
+        ExperimentPlanner planner =
+                createPlanner(Profiles.parseYaml("test", "experiments: {batchSize: %d}".formatted(batchSize)), null);
+        List<List<Job>> batches = listAllBatches(planner);
+
+        assertThat(batches).allMatch(batch -> batch.size() <= batchSize).isEqualTo(listAllBatches(planner));
+        assertThat(batches.stream().anyMatch(batch -> batch.size() > 1)).isEqualTo(batchSize > 1);
+        assertThat(batches.stream().flatMap(List::stream).collect(Collectors.toSet()))
+                .isEqualTo(Set.copyOf(listAllJobs(createPlanner(Profiles.load(Profiles.CERTIFICATION), null))));
+    }
+
+    @Test
+    void shouldRunTracesScenariosAndOneExperimentOfEachActionAlone() {
+        Map<Boolean, List<Job>> jobsByIsolation =
+                listAllBatches(createPlanner(Profiles.parseYaml("test", "experiments: {batchSize: 64}"), null)).stream()
+                        .collect(Collectors.partitioningBy(
+                                batch -> batch.size() == 1, Collectors.flatMapping(List::stream, Collectors.toList())));
+        List<Experiment> scenarios =
+                SCENARIOS.stream().map(Scenario::experiment).toList();
+
+        assertThat(jobsByIsolation.get(false)).noneMatch(job -> job.traced() || scenarios.contains(job.experiment()));
+        assertThat(jobsByIsolation.get(true))
+                .filteredOn(job -> !job.traced() && !scenarios.contains(job.experiment()))
+                .map(ExperimentPlannerTest::getLastAction)
+                .containsAll(jobsByIsolation.get(false).stream()
+                        .map(ExperimentPlannerTest::getLastAction)
+                        .toList());
+    }
+
+    @Test
+    void shouldReplayABatchWholeAndRequireOnlyItsOwnExperiment() {
+        List<Experiment> batch = Enumerator.listUntracedExperiments(MANIFEST).subList(0, 3);
+        RunDescription run = createPlanner(THOROUGH, null).run().withReplay(batch.get(1), batch);
+
+        assertThat(new ExperimentPlanner(run, List.of()).planInitialBatches())
+                .containsExactly(List.of(
+                        new Job(batch.get(0), false, false),
+                        new Job(batch.get(1), false, true),
+                        new Job(batch.get(2), false, false)));
+    }
+
+    private static ActionKind getLastAction(Job job) {
+        return job.experiment().injections().getLast().action();
+    }
+
+    private static List<List<Job>> listAllBatches(ExperimentPlanner planner) {
+        return Stream.concat(
+                        planner.planInitialBatches().stream(),
+                        planner.listInitialJobs().stream()
+                                .filter(Job::traced)
+                                .map(job -> planner.listFollowUps(new Trace(job.experiment(), POINTS, true, false)))
+                                .flatMap(followUps -> planner.planFollowUpBatches(followUps).stream()))
+                .toList();
     }
 
     private static ExperimentPlanner createPlanner(Profile profile, @Nullable Experiment replay) {

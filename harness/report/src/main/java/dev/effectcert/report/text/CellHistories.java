@@ -38,7 +38,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Selects the records of a cell's step. A cell runs one experiment at a time, so all of its faults are relevant. */
+/** Selects the records of a cell's step. A cell runs one experiment or one batch at a time, so all of its faults are relevant. */
 public final class CellHistories {
     private CellHistories() {}
 
@@ -59,12 +59,13 @@ public final class CellHistories {
                 || citedRecords.contains(record.id())
                 || (record.event() instanceof WorkflowEvent event && event.workflow() == workflow)
                 || (record.event() instanceof MemberServed served && served.workflow() == workflow);
-        LongSummaryStatistics sequences = cell.getRecords().stream()
+        List<EvidenceRecord> records = ExperimentAttempt.selectViewOfWorkflow(cell.getRecords(), workflow, isOwn);
+        LongSummaryStatistics sequences = records.stream()
                 .filter(isOwn)
                 .mapToLong(record -> record.id().sequence())
                 .summaryStatistics();
         // An experiment starts, and may apply a fault, before it submits its workflow.
-        long firstSequence = cell.getRecords().reversed().stream()
+        long firstSequence = records.reversed().stream()
                 .filter(record -> record.id().sequence() < sequences.getMin())
                 .filter(record ->
                         record.event() instanceof ExperimentStarted || record.event() instanceof ExperimentEnded)
@@ -74,7 +75,7 @@ public final class CellHistories {
                 .orElse(sequences.getMin());
         return createHistory(
                 step,
-                cell.getRecords().stream()
+                records.stream()
                         .filter(record -> record.id().sequence() >= firstSequence
                                 && record.id().sequence() <= sequences.getMax())
                         .filter(isOwn.or(record -> isContext(record.event()))));

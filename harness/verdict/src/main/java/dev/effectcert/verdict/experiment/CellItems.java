@@ -76,7 +76,8 @@ public final class CellItems {
         }
         return all.hasLanded()
                         || result.lacksUndisturbedAttempt()
-                        || result.isDisturbed(result.attempts().getLast().attempt())
+                        || result.isDisturbed(
+                                result.listCountedAttempts().getLast().attempt())
                 ? ItemResult.INCONCLUSIVE
                 : ItemResult.MISSED;
     }

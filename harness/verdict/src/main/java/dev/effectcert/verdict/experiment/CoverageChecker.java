@@ -204,7 +204,7 @@ final class CoverageChecker {
         }
         List<ExperimentAttempt.Status> statuses = results.stream()
                 .filter(result -> result.experiment().equals(base))
-                .flatMap(result -> result.attempts().stream())
+                .flatMap(result -> result.listCountedAttempts().stream())
                 .map(entry -> entry.attempt().status())
                 .toList();
         boolean isDisturbed = statuses.contains(ExperimentAttempt.Status.LAB_NOISE);
@@ -226,18 +226,22 @@ final class CoverageChecker {
 
     private Finding describeMiss(ExperimentResult result) {
         String description = Messages.abbreviateText(result.experiment().describeExperiment());
-        List<ExperimentAttempt> attempts = result.attempts().stream()
-                .map(ExperimentResult.CellAttempt::attempt)
-                .toList();
+        List<ExperimentResult.CellAttempt> counted = result.listCountedAttempts();
+        List<ExperimentAttempt> attempts =
+                counted.stream().map(ExperimentResult.CellAttempt::attempt).toList();
         if (attempts.isEmpty()) {
-            return describeOmission("Experiment %s did not run. %s".formatted(result.id(), description));
+            return describeOmission("Experiment %s %s. %s"
+                    .formatted(
+                            result.id(),
+                            result.attempts().isEmpty() ? "did not run" : "landed in no batch, and did not run alone",
+                            description));
         }
         Optional<ExperimentAttempt> undisturbed = attempts.stream()
                 .filter(attempt -> attempt.status() != ExperimentAttempt.Status.LAB_NOISE)
                 .filter(attempt -> result.isRequired() || result.isDisturbed(attempt))
                 .findFirst();
         Optional<Scenario> scenario = Optional.ofNullable(scenarios.get(result.experiment()));
-        Integer task = result.attempts().getFirst().cell().findTaskNumber();
+        Integer task = counted.getFirst().cell().findTaskNumber();
         Reason engineReason = scenario.isPresent() ? Reason.SCENARIO_NOT_STAGED : Reason.EXPERIMENT_NOT_LANDED;
         return new Finding(
                         undisturbed.isPresent() ? engineReason : Reason.EXPERIMENT_DISTURBED,
@@ -250,7 +254,7 @@ final class CoverageChecker {
                                         attempts.size(),
                                         undisturbed.orElse(attempts.getFirst()).cause(),
                                         description),
-                        result.attempts().stream()
+                        counted.stream()
                                 .filter(entry -> Objects.equals(entry.cell().findTaskNumber(), task))
                                 .map(entry ->
                                         entry.attempt().records().getFirst().id())
@@ -272,6 +276,7 @@ final class CoverageChecker {
                 .map(record -> record.event().trace())
                 .filter(trace -> trace.base().injections().isEmpty())
                 .toList();
+        int batchedCount = counter.applyAsInt(ExperimentResult::hasLandedOnlyInBatches);
         return new Coverage.Experiments(
                 cellCount,
                 counter.applyAsInt(ExperimentResult::isRequired),
@@ -282,7 +287,7 @@ final class CoverageChecker {
                 countFailedTraces(),
                 null,
                 (int) results.stream()
-                        .flatMap(result -> result.attempts().stream())
+                        .flatMap(result -> result.listCountedAttempts().stream())
                         .filter(entry -> entry.attempt().needsRetry())
                         .count(),
                 traces.stream().anyMatch(trace -> !trace.workflowVisible()),
@@ -292,7 +297,8 @@ final class CoverageChecker {
                 eventsByType.containsKey(FailoverSuspected.class)
                         ? listEvents(FailoverSuspected.class).size()
                         : null,
-                PowerLossCoverage.countExperiments(results));
+                PowerLossCoverage.countExperiments(results),
+                batchedCount == 0 ? null : batchedCount);
     }
 
     private <E extends Event> List<TaskEvent<E>> listEvents(Class<E> type) {

@@ -56,6 +56,7 @@ public final class ExperimentJudge {
         List<JudgedCells.RowFinding> findings = selection
                 .streamCountedFindings()
                 .sorted(Comparator.comparingInt(JudgedCell.RankedFinding::complexity)
+                        .thenComparing(JudgedCell.RankedFinding::isBatched)
                         .thenComparing(
                                 ranked -> ranked.experiment().orElse(null),
                                 Comparator.nullsFirst(ExperimentShrinker.SIMPLICITY_ORDER)))

@@ -55,12 +55,25 @@ public record ExperimentResult(
         return attempts.stream().anyMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED);
     }
 
+    boolean hasLandedOnlyInBatches() {
+        return hasLanded()
+                && attempts.stream()
+                        .map(CellAttempt::attempt)
+                        .allMatch(attempt -> attempt.isBatched() || attempt.needsRetry());
+    }
+
+    /** Lists the attempts that were alone or that landed. A miss in a batch shows nothing about its experiment. */
+    List<CellAttempt> listCountedAttempts() {
+        return attempts.stream().filter(entry -> entry.attempt().isCounted()).toList();
+    }
+
     /** Returns whether it never started, or noise has left it too few attempts. */
     boolean lacksUndisturbedAttempt() {
+        List<CellAttempt> counted = listCountedAttempts();
         long undisturbedCount =
-                attempts.stream().filter(entry -> !isDisturbed(entry.attempt())).count();
+                counted.stream().filter(entry -> !isDisturbed(entry.attempt())).count();
         return !hasLanded()
-                && undisturbedCount < Math.clamp(attempts.size(), 1, ExperimentAttempt.MIN_UNDISTURBED_COUNT);
+                && undisturbedCount < Math.clamp(counted.size(), 1, ExperimentAttempt.MIN_UNDISTURBED_COUNT);
     }
 
     /** The library that shifts clocks can itself make a correct engine stall. */
@@ -73,7 +86,7 @@ public record ExperimentResult(
     /** Returns whether an attempt landed, or enough attempts showed that the action has nothing to act on. */
     public boolean isCovered() {
         return hasLanded()
-                || attempts.stream()
+                || listCountedAttempts().stream()
                                 .filter(entry -> entry.attempt().status() == ExperimentAttempt.Status.INAPPLICABLE)
                                 .count()
                         >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT;

@@ -45,6 +45,7 @@ public final class JudgedCell {
      * A finding that names its cell and its experiment.
      *
      * @param complexity the number of faults that may have contributed to it; highest if no experiment reproduces it
+     * @param isBatched whether its experiment had siblings
      * @param retention what it counts for if other cells repeat this one's work
      */
     record RankedFinding(
@@ -52,11 +53,16 @@ public final class JudgedCell {
             Finding finding,
             int complexity,
             Optional<Experiment> experiment,
+            boolean isBatched,
             Retention retention) {}
 
     private final CellEvidence cell;
     private final AgentActivity activity;
-    private final NavigableMap<RecordId, ExperimentAttempt> attemptsByStart = new TreeMap<>();
+    private final List<ExperimentAttempt> attempts;
+
+    /** The attempts of a batch have one start. */
+    private final NavigableMap<RecordId, List<ExperimentAttempt>> attemptsByStart = new TreeMap<>();
+
     private final Map<Integer, RecordId> declarationsByWorkflow = new HashMap<>();
     private final Map<RecordId, RecordId> senderStartsByAttempt = new HashMap<>();
     private final NavigableSet<RecordId> deploymentResets = new TreeSet<>();
@@ -69,9 +75,12 @@ public final class JudgedCell {
         this.scenarios = scenarios;
         this.cell = cell;
         this.activity = activity;
-        ExperimentAttempt.listAttempts(cell.getRecords(), cell.getPlan().getStallThreshold())
-                .forEach(attempt ->
-                        attemptsByStart.put(attempt.records().getFirst().id(), attempt));
+        attempts = SiblingRule.applyRule(
+                cell,
+                ExperimentAttempt.listAttempts(cell.getRecords(), cell.getPlan().getStallThreshold()));
+        attempts.forEach(attempt -> attemptsByStart
+                .computeIfAbsent(attempt.records().getFirst().id(), _ -> new ArrayList<>())
+                .add(attempt));
         Map<Sender, RecordId> startsBySender = new HashMap<>();
         for (EvidenceRecord record : cell.getRecords()) {
             switch (record.event()) {
@@ -95,7 +104,7 @@ public final class JudgedCell {
     }
 
     Collection<ExperimentAttempt> getAttempts() {
-        return attemptsByStart.values();
+        return attempts;
     }
 
     public boolean isLost() {
@@ -165,8 +174,12 @@ public final class JudgedCell {
     }
 
     private Optional<ExperimentAttempt> findDeclarer(RecordId declaration) {
-        return findLastStarted(declaration)
-                .filter(attempt -> attempt.records().getLast().id().compareTo(declaration) >= 0);
+        List<ExperimentAttempt> started = listLastStarted(declaration);
+        // In a batch, only the declaration of a workflow in the background is among the records of every attempt.
+        return started.stream()
+                .filter(attempt -> attempt.records().stream()
+                        .anyMatch(record -> record.id().equals(declaration)))
+                .findFirst();
     }
 
     private RecordId findDeclaration(int step) {
@@ -187,8 +200,12 @@ public final class JudgedCell {
     private boolean isUndecidedRepeat(Reason reason, int step) {
         return (Retention.isExcusableRepeat(reason) && InterruptedRepeats.mayLackExcuse(cell, step))
                 || (reason == Reason.REPEAT_DURING_LAB_NOISE
-                        && new PausedRepeats(cell, getAttempts(), activity)
+                        && new PausedRepeats(cell, listAttemptsWithoutSiblings(step), activity)
                                 .followsPause(step, findDeclarationNs(step)));
+    }
+
+    private List<ExperimentAttempt> listAttemptsWithoutSiblings(int step) {
+        return findDeclarer(findDeclaration(step)).map(List::of).orElse(attempts);
     }
 
     private Retention classifyFinding(Finding finding) {
@@ -221,18 +238,25 @@ public final class JudgedCell {
         Integer step = finding.step();
         if (step == null) {
             return new RankedFinding(
-                    requirement, finding.withCell(cell.getCell(), null), 0, Optional.empty(), retention);
+                    requirement, finding.withCell(cell.getCell(), null), 0, Optional.empty(), false, retention);
         }
         RecordId declaration = findDeclaration(step);
         RecordId latest =
                 finding.records().stream().reduce(declaration, BinaryOperator.maxBy(Comparator.naturalOrder()));
         Optional<ExperimentAttempt> declarer = findDeclarer(declaration);
-        int faultCount = Stream.concat(declarer.stream(), attemptsByStart.subMap(declaration, latest).values().stream())
+        int faultCount = Stream.concat(
+                        declarer.stream(),
+                        attemptsByStart.subMap(declaration, latest).values().stream()
+                                .map(List::getFirst))
                 .mapToInt(attempt -> attempt.experiment().injections().size())
                 .sum();
         Optional<ExperimentAttempt> cause = isResubmitted(step, latest)
                 ? declarer
-                : findRestarter(declaration, latest).or(() -> declarer).or(() -> findLastStarted(latest));
+                : findRestarter(declaration, latest)
+                        .filter(restarter -> declarer.filter(own -> haveOneStart(own, restarter))
+                                .isEmpty())
+                        .or(() -> declarer)
+                        .or(() -> findLastStarted(latest));
         String experiment =
                 cause.map(attempt -> attempt.experiment().computeId()).orElse(null);
         return new RankedFinding(
@@ -246,6 +270,7 @@ public final class JudgedCell {
                         ? Integer.MAX_VALUE
                         : faultCount,
                 declarer.map(ExperimentAttempt::experiment),
+                declarer.filter(ExperimentAttempt::isBatched).isPresent(),
                 retention);
     }
 
@@ -288,6 +313,21 @@ public final class JudgedCell {
     }
 
     private Optional<ExperimentAttempt> findLastStarted(RecordId record) {
-        return Optional.ofNullable(attemptsByStart.floorEntry(record)).map(Map.Entry::getValue);
+        // Of a batch, one that landed has had the batch's fault.
+        return listLastStarted(record).stream()
+                .min(Comparator.comparing(attempt -> attempt.status() != ExperimentAttempt.Status.LANDED));
+    }
+
+    private List<ExperimentAttempt> listLastStarted(RecordId record) {
+        return Optional.ofNullable(attemptsByStart.floorEntry(record))
+                .map(Map.Entry::getValue)
+                .orElse(List.of());
+    }
+
+    private static boolean haveOneStart(ExperimentAttempt first, ExperimentAttempt second) {
+        return first.records()
+                .getFirst()
+                .id()
+                .equals(second.records().getFirst().id());
     }
 }

@@ -3,6 +3,7 @@ package dev.effectcert.verdict.provisional;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
@@ -66,16 +67,20 @@ final class DeploymentWatcher {
                 .findFirst();
     }
 
-    /** Lists the starts of the faults and of the experiment that have not ended. An excuse may be recorded only at the end. */
+    /** Lists the starts of the faults and of the experiment or batch that have not ended. An excuse may be recorded only at the end. */
     private static List<RecordId> listUnfinishedDisturbances(RunLog log) {
         return Stream.concat(
                         log.getRecordsByFault().values().stream()
                                 .filter(records -> records.getLast().event() instanceof FaultStarted
                                         || records.getLast().event() instanceof FaultLanded)
                                 .map(records -> records.getFirst().id()),
-                        log.listEvents(ExperimentStarted.class).stream()
-                                .skip(log.listEvents(ExperimentEnded.class).size())
-                                .map(Recorded::id))
+                        Stream.concat(
+                                        log.listEvents(ExperimentStarted.class).stream()
+                                                .map(Recorded::id),
+                                        log.listEvents(BatchStarted.class).stream()
+                                                .map(Recorded::id))
+                                .sorted()
+                                .skip(log.listEvents(ExperimentEnded.class).size()))
                 .toList();
     }
 }

@@ -26,8 +26,11 @@ public final class Summary {
         String prefix = outcome.getCode() + " (" + describeGuarantee(run.manifest()) + "): ";
         if (outcome == Outcome.PASS && run.replay() != null) {
             return prefix
-                    + "%s in a replay of experiment %s alone."
-                            .formatted(describeRepeats(coverage), run.replay().computeId());
+                    + "%s in a replay of experiment %s %s."
+                            .formatted(
+                                    describeRepeats(coverage),
+                                    run.replay().computeId(),
+                                    run.replayBatch() == null ? "alone" : "and its batch");
         }
         if (outcome == Outcome.PASS) {
             return prefix

@@ -121,7 +121,8 @@ class DeclarationCheckersTest {
     }
 
     private static ExperimentAttempt createAttempt(Scenario scenario, EvidenceRecord... records) {
-        return new ExperimentAttempt(scenario.experiment(), ExperimentAttempt.Status.LANDED, "", List.of(records));
+        return new ExperimentAttempt(
+                scenario.experiment(), ExperimentAttempt.Status.LANDED, "", List.of(records), null);
     }
 
     private static EvidenceRecord createRecord(long timeMs, Event event) {

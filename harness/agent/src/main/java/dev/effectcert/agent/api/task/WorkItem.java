@@ -1,19 +1,38 @@
 package dev.effectcert.agent.api.task;
 
 import dev.effectcert.experiment.scheduler.Job;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unit of coverage: a run's main work, a trace, or an experiment.
+ * The unit of coverage: a run's main work, a trace, an experiment, or a batch of experiments.
  *
  * @param id follows from the item's content alone, so that every coordinator plans equal items
  * @param machineCount the agents that main work needs, or 0 for the work of a cell
- * @param job null for main work
+ * @param job null for main work; the first of a batch
+ * @param siblings the other jobs of a batch, or null
  */
 public record WorkItem(
-        String id, int machineCount, @Nullable Job job) {
+        String id,
+        int machineCount,
+        @Nullable Job job,
+        @Nullable List<Job> siblings) {
     public WorkItem(String id, int machineCount) {
         this(id, machineCount, null);
+    }
+
+    public WorkItem(String id, int machineCount, @Nullable Job job) {
+        this(id, machineCount, job, null);
+    }
+
+    public List<Job> listJobs() {
+        return Stream.concat(Stream.ofNullable(job), Stream.ofNullable(siblings).flatMap(List::stream))
+                .toList();
+    }
+
+    public boolean isBatch() {
+        return siblings != null;
     }
 
     public boolean needsMachines() {
@@ -22,11 +41,11 @@ public record WorkItem(
 
     /** Items with a lower value start first. */
     public int priority() {
-        return job == null ? 0 : job.computePriority();
+        return listJobs().stream().mapToInt(Job::computePriority).min().orElse(0);
     }
 
     public int experimentCount() {
-        return job == null || job.traced() ? 0 : 1;
+        return job == null || job.traced() ? 0 : listJobs().size();
     }
 
     public boolean isTrace() {
@@ -35,7 +54,7 @@ public record WorkItem(
 
     /** Returns whether this item must wait while its run has a trace to come, whose experiments would restart its hosts. */
     public boolean awaitsTraces() {
-        return job != null && job.runsLast();
+        return listJobs().stream().anyMatch(Job::runsLast);
     }
 
     /** A task takes only the items that have the kind of its first. */

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param needsRetry whether the item must run again, as after noise, without waiting for the task's seal
  * @param endsTask whether the deployment is unfit for further items
- * @param followUps the items that follow from a trace
+ * @param followUps the items that follow from a trace, or that take over some jobs of a batch
  * @param abandonsCells whether the engine has lost so many cells that its run should get no further one
  */
 public record WorkReport(boolean needsRetry, boolean endsTask, List<WorkItem> followUps, boolean abandonsCells) {

@@ -1,0 +1,62 @@
+package dev.effectcert.experiment.cell;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.evidence.experiment.HostSurvival;
+import dev.effectcert.experiment.scheduler.RetryRules.Outcome;
+import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.verdict.experiment.SiblingRule;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Derives from the records of a running cell what the judge will make of its attempts. Not thread-safe. */
+final class CellOutcomes {
+    private record AttemptKey(RecordId start, Experiment experiment) {
+        AttemptKey(ExperimentAttempt attempt) {
+            this(attempt.records().getFirst().id(), attempt.experiment());
+        }
+    }
+
+    private final RunDescription run;
+    private final Plan plan;
+
+    /** The rule scans the whole cell, so it sees each attempt once. A later repeat is left to the judge. */
+    private final Map<AttemptKey, Status> statusesBySiblingRule = new HashMap<>();
+
+    CellOutcomes(RunDescription run, Plan plan) {
+        this.run = run;
+        this.plan = plan;
+    }
+
+    List<Outcome> listOutcomes(List<EvidenceRecord> cellRecords) {
+        List<ExperimentAttempt> attempts = ExperimentAttempt.listAttempts(cellRecords, plan.getStallThreshold());
+        List<ExperimentAttempt> unchecked = attempts.stream()
+                .filter(attempt ->
+                        needsSiblingRule(attempt) && !statusesBySiblingRule.containsKey(new AttemptKey(attempt)))
+                .toList();
+        if (!unchecked.isEmpty()) {
+            SiblingRule.applyRule(CellEvidence.createForRunningCell(run, plan, cellRecords), unchecked)
+                    .forEach(attempt -> statusesBySiblingRule.put(new AttemptKey(attempt), attempt.status()));
+        }
+        HostSurvival survival = new HostSurvival(cellRecords);
+        return attempts.stream()
+                .map(attempt -> new Outcome(
+                        attempt.experiment(),
+                        needsSiblingRule(attempt)
+                                ? statusesBySiblingRule.getOrDefault(new AttemptKey(attempt), attempt.status())
+                                : attempt.status(),
+                        survival.isErased(attempt),
+                        attempt.isBatched()))
+                .toList();
+    }
+
+    private static boolean needsSiblingRule(ExperimentAttempt attempt) {
+        return attempt.isBatched() && attempt.status() == Status.LANDED;
+    }
+}
