@@ -3,6 +3,7 @@ package dev.effectcert.agent;
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.experiment.cell.SupervisedCell;
 import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.proxy.LinkProxy;
@@ -19,6 +20,7 @@ final class CellWorkspace implements AutoCloseable {
     private final Workspace workspace;
     private final Vertx gatewayVertx = VertxRuntime.createVertx(GATEWAY_EVENT_LOOP_COUNT);
     private final LinkProxy proxy;
+    private final IdleTraffic idleTraffic = new IdleTraffic();
 
     /** Owns {@code workspace}. */
     CellWorkspace(Workspace workspace, RunAssignment assignment, Plan plan, JsonClient client) {
@@ -49,7 +51,8 @@ final class CellWorkspace implements AutoCloseable {
                 Objects.requireNonNull(context.share().run().findTaskNumber()),
                 context,
                 proxy,
-                context.createLauncher(workspace.getDirectory(), workspace.getSandbox(), Experiment.HOST_COUNT));
+                context.createLauncher(workspace.getDirectory(), workspace.getSandbox(), Experiment.HOST_COUNT),
+                idleTraffic);
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.experiment.scheduler.RetryRules;
+import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
@@ -59,17 +60,25 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private volatile boolean isClean = true;
     private volatile boolean isSpent;
 
-    private SupervisedCell(Plan plan, TaskScope runTasks, Function<TaskScope, ProcessCell> cellFactory) {
+    private SupervisedCell(
+            Plan plan,
+            TaskScope runTasks,
+            IdleTraffic sharedIdleTraffic,
+            Function<TaskScope, ProcessCell> cellFactory) {
         this.runTasks = runTasks;
         tasks = runTasks.openChildScope(this::handleFailure);
         cell = cellFactory.apply(tasks);
-        explorer = new CellExplorer(cell, plan, cell::listRecords);
+        explorer = new CellExplorer(cell, plan, cell::listRecords, sharedIdleTraffic);
     }
 
     /** Starts no process. The cell owns {@code launcher}. */
-    public static SupervisedCell createCell(int number, RunContext context, LinkProxy proxy, EngineLauncher launcher) {
+    public static SupervisedCell createCell(
+            int number, RunContext context, LinkProxy proxy, EngineLauncher launcher, IdleTraffic sharedIdleTraffic) {
         return new SupervisedCell(
-                context.plan(), context.tasks(), tasks -> new ProcessCell(number, context, proxy, launcher, tasks));
+                context.plan(),
+                context.tasks(),
+                sharedIdleTraffic,
+                tasks -> new ProcessCell(number, context, proxy, launcher, tasks));
     }
 
     public JobRunner createJobRunner(ExperimentPlanner planner) {
@@ -180,7 +189,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     /** A host's first process may send other messages than later ones. Only the latter can be brought about on every cell. */
     private Optional<Trace> traceExperiment(Experiment base) {
-        explorer.ensureIdleBaseline(/* precedesTrace= */ true);
+        explorer.ensureIdleBaseline(base, /* isTraced= */ true);
         restartStaleHosts(/* includesFirstIncarnations= */ true);
         Optional<Trace> trace = explorer.traceExperiment(base);
         cleanCell();

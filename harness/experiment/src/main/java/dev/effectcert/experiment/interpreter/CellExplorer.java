@@ -54,6 +54,7 @@ public final class CellExplorer {
     private final Supplier<List<EvidenceRecord>> cellRecords;
     private final HoldTimes times;
     private final IdleTraffic idleTraffic = new IdleTraffic();
+    private final IdleTraffic sharedIdleTraffic;
     private final ResubmissionQueue resubmissions = new ResubmissionQueue();
     private final Map<WorkflowShape, DryRun> dryRuns = new HashMap<>();
     private int probedWorkerCount;
@@ -61,8 +62,14 @@ public final class CellExplorer {
     private boolean needsIdleBaseline;
     private boolean needsClaimSearch;
 
-    /** Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic. */
-    public CellExplorer(Cell cell, Plan plan, Supplier<List<EvidenceRecord>> cellRecords) {
+    /**
+     * Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic.
+     *
+     * @param sharedIdleTraffic collects what the run's cells on this agent have observed before their traces
+     */
+    public CellExplorer(
+            Cell cell, Plan plan, Supplier<List<EvidenceRecord>> cellRecords, IdleTraffic sharedIdleTraffic) {
+        this.sharedIdleTraffic = sharedIdleTraffic;
         this.cell = cell;
         this.cellRecords = cellRecords;
         times = new HoldTimes(plan);
@@ -108,7 +115,7 @@ public final class CellExplorer {
 
     /** Divides {@code experiments}, which have one {@link BatchKey}, into rounds. May leave fault-free workflows unfinished. */
     public RoundQueue planRounds(List<Experiment> experiments) {
-        ensureIdleBaseline(/* precedesTrace= */ false);
+        ensureIdleBaseline(experiments.getFirst(), /* isTraced= */ false);
         // A spare worker lets the owner itself run a step twice. The rivals have enough for all takeovers.
         int spareCount = experiments.getFirst().precondition() == Precondition.SECOND_WORKFLOW ? 2 : 1;
         int neededCount = Math.min(experiments.size(), MAX_ROUND_SIZE) + spareCount;
@@ -182,13 +189,24 @@ public final class CellExplorer {
         return isClean;
     }
 
-    /** Observes the idle traffic, unless the cell has done so. A trace needs the longer observation. */
-    public void ensureIdleBaseline(boolean precedesTrace) {
-        if (needsIdleBaseline) {
+    /**
+     * Observes the idle traffic before the cell's first workflow. A trace needs the longer observation, which later cells reuse, unless
+     * their hosts run the previous build.
+     */
+    public void ensureIdleBaseline(Experiment experiment, boolean isTraced) {
+        if (!needsIdleBaseline) {
+            return;
+        }
+        needsIdleBaseline = false;
+        if (!isTraced && !experiment.hasUpgrade() && sharedIdleTraffic.hasObservation()) {
+            idleTraffic.addObservation(sharedIdleTraffic);
+        } else {
             observeMessages(idleTraffic::addIdleMessage);
-            Waits.sleepFor(precedesTrace ? times.getExpiryTime() : times.getHeartbeatTime());
-            needsIdleBaseline = false;
-            observeMessages(_ -> {});
+            Waits.sleepFor(isTraced ? times.getExpiryTime() : times.getHeartbeatTime());
+        }
+        observeMessages(_ -> {});
+        if (isTraced) {
+            sharedIdleTraffic.addObservation(idleTraffic);
         }
     }
 
@@ -208,7 +226,7 @@ public final class CellExplorer {
     }
 
     private Interpreter interpretExperiment(Experiment experiment, boolean isTraced) {
-        ensureIdleBaseline(isTraced);
+        ensureIdleBaseline(experiment, isTraced);
         if (!isTraced) {
             ensureClaimSearch(experiment);
         }

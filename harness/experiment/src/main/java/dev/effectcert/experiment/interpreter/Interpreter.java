@@ -451,7 +451,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
         boolean mayAbandon = injections.hasRefusedAttempt()
                 || (injections.countApplied() > 0 && cell.getManifest().guarantee() == Guarantee.AT_MOST_ONCE);
         // A status request ends a trace's messages, so its own holds and timers do not count towards the timeout.
-        if (isTraced && workflow.listHeldGates().stream().anyMatch(gate -> entryAges.containsKey(gate.step()))) {
+        // The gate of a crashed owner does, since it stays held until the status shows the completion.
+        if (isTraced
+                && workflow.listHeldGates().stream()
+                        .anyMatch(gate -> entryAges.containsKey(gate.step()) && !holdsGateForInjection(gate))) {
             sinceEffect.restart();
         }
         Duration statusTimeout = isTraced ? waits.getProgressTimeout() : times.getHoldTimeout();

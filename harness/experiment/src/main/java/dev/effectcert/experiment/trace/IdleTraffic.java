@@ -15,6 +15,20 @@ public final class IdleTraffic {
     private final Set<Signature> signatures = ConcurrentHashMap.newKeySet();
     private final Set<String> idleShapes = ConcurrentHashMap.newKeySet();
 
+    private volatile boolean hasObservation;
+
+    /** Adds a finished observation of other processes of the same build. */
+    public void addObservation(IdleTraffic other) {
+        signatures.addAll(other.signatures);
+        idleShapes.addAll(other.idleShapes);
+        hasObservation = true;
+    }
+
+    /** Returns whether {@link #addObservation} has been called. */
+    public boolean hasObservation() {
+        return hasObservation;
+    }
+
     public void addStartupMessage(Message message) {
         signatures.add(new Signature(message));
     }

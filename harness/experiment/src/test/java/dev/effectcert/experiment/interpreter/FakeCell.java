@@ -178,6 +178,11 @@ final class FakeCell implements Cell, Interception {
                 Precondition.NONE);
     }
 
+    static FakeCell traceFault(Injection fault) {
+        return new FakeCell(
+                new HoldTimes(PLAN), /* isTraced= */ true, WorkflowShape.TWO_STEPS, Precondition.NONE, fault);
+    }
+
     /** Returns whether the experiment has ended. */
     boolean advanceClock(int durationMs) {
         boolean hasEnded = interpreter.advanceExperiment();

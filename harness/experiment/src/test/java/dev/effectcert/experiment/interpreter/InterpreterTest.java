@@ -40,6 +40,23 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldAskForTheStatusOfATracedRecoveryWhileTheCrashedOwnerIsStillDown() {
+        FakeCell cell = FakeCell.traceFault(new Injection(GATE, ActionKind.CRASH_HOST, Release.COMPLETION));
+        cell.enterGate(0, 0);
+        cell.advanceClock(2000);
+        for (int step = 0; step < 2; step++) {
+            cell.enterGate(1, step);
+            cell.advanceClock(2300);
+            cell.storeEffect(1, step);
+        }
+
+        cell.advanceClock(900);
+        assertThat(cell.calls).doesNotContain("status");
+        cell.advanceClock(200);
+        assertThat(cell.calls).contains("status").noneMatch(call -> call.startsWith("heal"));
+    }
+
+    @Test
     void shouldOpenTracedBranchesAHeartbeatTimeApart() {
         FakeCell cell = FakeCell.traceWorkflow(new WorkflowShape(4, true, 1, 3, 0));
         cell.storeEffect(0, 0);
