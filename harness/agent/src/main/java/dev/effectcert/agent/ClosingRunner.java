@@ -20,7 +20,7 @@ final class ClosingRunner {
                 work.runClosingWorkflows();
                 gateway.endClosing();
             }
-            Waits.sleepFor(POLL_INTERVAL);
+            Waits.sleepUntilNextPeriod(POLL_INTERVAL);
         }
     }
 }

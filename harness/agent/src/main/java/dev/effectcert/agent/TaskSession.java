@@ -211,7 +211,7 @@ final class TaskSession implements AutoCloseable {
     private void monitorTask() {
         long lastSampleNs = System.nanoTime();
         while (true) {
-            Waits.sleepFor(SAMPLE_INTERVAL);
+            Waits.sleepUntilNextPeriod(SAMPLE_INTERVAL);
             Duration interval = Duration.ofNanos(System.nanoTime() - lastSampleNs);
             lastSampleNs += interval.toNanos();
             // No task with this record can pass, whichever part recorded it.

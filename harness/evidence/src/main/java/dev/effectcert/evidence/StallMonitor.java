@@ -5,7 +5,6 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +39,8 @@ public final class StallMonitor {
 
     /** Checks {@code eventLoop} until it shuts down, or until {@link #stopMonitoring}. */
     public void monitorEventLoop(ScheduledExecutorService eventLoop) {
-        long periodNs = thresholdNs / CHECKS_PER_THRESHOLD;
-        checks = eventLoop.scheduleWithFixedDelay(this::checkEventLoop, periodNs, periodNs, TimeUnit.NANOSECONDS);
+        checks = TimerAlignment.schedulePeriodicTask(
+                eventLoop, this::checkEventLoop, Duration.ofNanos(thresholdNs / CHECKS_PER_THRESHOLD));
     }
 
     public void stopMonitoring() {

@@ -1,5 +1,6 @@
 package dev.effectcert.proxy;
 
+import dev.effectcert.evidence.TimerAlignment;
 import dev.effectcert.protocol.secret.ManifestSecrets;
 import dev.effectcert.proxy.framing.DetectingFramer;
 import dev.effectcert.proxy.framing.Framer;
@@ -63,8 +64,7 @@ public final class HostLinks {
 
     /** Runs {@code task} on the host's event loop once per {@code period}, until the proxy closes. */
     public void schedulePeriodicTask(Runnable task, Duration period) {
-        periodicTasks.add(
-                eventLoop.scheduleAtFixedRate(task, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS));
+        periodicTasks.add(TimerAlignment.schedulePeriodicTask(eventLoop, task, period));
     }
 
     /** Resets both ends of every connection, discards what they hold, and returns how many were open. */

@@ -1,5 +1,7 @@
 package dev.effectcert.experiment.monitor;
 
+import dev.effectcert.supervisor.task.Waits;
+import dev.effectcert.evidence.TimerAlignment;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.proxy.HostLinks;
@@ -13,6 +15,8 @@ import java.util.Optional;
 
 /** Records the liveness and the link traffic of one host, through all of its incarnations. Thread-safe. */
 public final class HostMonitor {
+    private static final int TIMER_STEPS_PER_THRESHOLD = 20;
+
     private final HostLinks links;
     private final HostClient client;
     private final TaskScope tasks;
@@ -61,9 +65,11 @@ public final class HostMonitor {
         stalls.startDetection(sender);
         HealthCheckSchedule schedule = new HealthCheckSchedule(stallThreshold);
         tasks.startTask(() -> {
-            while (!incarnation.awaitExit(schedule.computeDelay(stalls.measureSilence()))) {
-                if (schedule.tryStartCheck(stalls.measureSilence())) {
-                    tasks.startTask(() -> checkHealth(incarnation, sender, schedule));
+            Duration resolution = stallThreshold.dividedBy(TIMER_STEPS_PER_THRESHOLD);
+            while (!incarnation.hasExited()) {
+                Waits.sleepFor(TimerAlignment.alignDelay(schedule.computeDelay(stalls.measureSilence()), resolution));
+                if (!incarnation.hasExited() && schedule.tryStartCheck(stalls.measureSilence())) {
+                    checkHealth(incarnation, sender, schedule);
                 }
             }
         });
@@ -93,7 +99,8 @@ public final class HostMonitor {
 
     private void checkHealth(Incarnation incarnation, Sender sender, HealthCheckSchedule schedule) {
         long startNs = recorder.getTimeNs();
-        boolean isRunning = switch (client.checkHealth()) {
+        client.startHealthCheck(health -> {
+        boolean isRunning = switch (health) {
             case HEALTHY, ERROR_STATUS -> true;
             // A draining host may close its port. As a stall, that would cast doubt on a lease that it drops.
             case NOT_LISTENING -> incarnation.isExitRequested();
@@ -104,5 +111,6 @@ public final class HostMonitor {
             schedule.noteLatency(recorder.getTimeNs() - startNs);
         }
         schedule.endCheck();
+        });
     }
 }

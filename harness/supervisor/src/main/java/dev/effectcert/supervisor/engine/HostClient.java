@@ -1,5 +1,7 @@
 package dev.effectcert.supervisor.engine;
 
+import java.util.function.Consumer;
+import io.vertx.core.AsyncResult;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.effectcert.protocol.Dispatch;
 import dev.effectcert.protocol.Json;
@@ -144,7 +146,16 @@ public final class HostClient implements AutoCloseable {
     }
 
     public Health checkHealth() {
-        Future<Response> result = awaitResponse(healthClient, HttpMethod.GET, Routes.HEALTH, null, timeout);
+        return classifyHealth(awaitResponse(healthClient, HttpMethod.GET, Routes.HEALTH, null, timeout));
+    }
+
+    /** Does not block. {@code listener} usually runs on an event loop. */
+    public void startHealthCheck(Consumer<Health> listener) {
+        startRequest(healthClient, HttpMethod.GET, Routes.HEALTH, null, timeout)
+                .onComplete(result -> listener.accept(classifyHealth(result)));
+    }
+
+    private static Health classifyHealth(AsyncResult<Response> result) {
         if (result.failed()) {
             return result.cause() instanceof ConnectException && !(result.cause() instanceof ConnectTimeoutException)
                     ? Health.NOT_LISTENING
@@ -191,6 +202,13 @@ public final class HostClient implements AutoCloseable {
 
     private Future<Response> awaitResponse(
             HttpClient pool, HttpMethod method, String path, @Nullable Buffer body, Duration responseTimeout) {
+        Future<Response> result = startRequest(pool, method, path, body, responseTimeout);
+        VertxRuntime.awaitResult(result.otherwiseEmpty());
+        return result;
+    }
+
+    private Future<Response> startRequest(
+            HttpClient pool, HttpMethod method, String path, @Nullable Buffer body, Duration responseTimeout) {
         RequestOptions options = new RequestOptions()
                 .setServer(server)
                 .setMethod(method)
@@ -206,7 +224,6 @@ public final class HostClient implements AutoCloseable {
             result.future().onComplete(_ -> eventLoop.owner().cancelTimer(timerId));
             pool.request(options).onComplete(request -> sendRequest(request, body, result), result::tryFail);
         });
-        VertxRuntime.awaitResult(result.future().otherwiseEmpty());
         return result.future();
     }
 

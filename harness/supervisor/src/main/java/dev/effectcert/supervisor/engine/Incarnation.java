@@ -83,7 +83,7 @@ public final class Incarnation {
         return command;
     }
 
-    boolean hasExited() {
+    public boolean hasExited() {
         return recordedExit.isDone();
     }
 

@@ -28,10 +28,18 @@ record ProcessStat(
         long caughtSignals) {
     static final String EXITED_STATES = "ZX";
     static final String STOPPED_OR_EXITED_STATES = "Tt" + EXITED_STATES;
+    private static final int PF_EXITING = 4;
     private static final String SHARED_PENDING_FIELD = "ShdPnd:";
 
     static Optional<ProcessStat> findProcess(int pid) {
         return readFile(Path.of("/proc/" + pid + "/stat")).map(ProcessStat::parseLine);
+    }
+
+    /** Returns whether the thread with the directory {@code thread} has begun to exit, or is gone. */
+    static boolean isExiting(Path thread) {
+        return readFile(thread.resolve("stat"))
+                .map(line -> (Long.parseLong(splitFields(line)[6]) & PF_EXITING) != 0)
+                .orElse(true);
     }
 
     /** Returns the current fields of this process, or empty once it has been reaped. */
@@ -113,8 +121,7 @@ record ProcessStat(
     }
 
     private static ProcessStat parseLine(String line) {
-        // The command name may contain spaces and parentheses.
-        String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 33);
+        String[] fields = splitFields(line);
         return new ProcessStat(
                 Integer.parseInt(line.substring(0, line.indexOf(' '))),
                 fields[0].charAt(0),
@@ -124,6 +131,11 @@ record ProcessStat(
                 Long.parseLong(fields[19]),
                 Long.parseUnsignedLong(fields[29]),
                 Long.parseUnsignedLong(fields[31]));
+    }
+
+    /** Returns the fields after the command name, which may contain spaces and parentheses. */
+    private static String[] splitFields(String line) {
+        return line.substring(line.lastIndexOf(')') + 2).split(" ", 33);
     }
 
     static Optional<String> readFile(Path file) {

@@ -77,7 +77,7 @@ public final class ProcessTable {
         while (changed) {
             changed = false;
             for (int adopterPid : ADOPTER_PIDS) {
-                for (int pid : ChildLists.listChildPids(adopterPid)) {
+                for (int pid : ChildLists.listAdoptedPids(adopterPid)) {
                     if (!members.containsKey(pid) && examinedPids.add(pid)) {
                         Optional<ProcessStat> orphan = ProcessStat.findProcess(pid);
                         if (orphan.isEmpty() || orphan.get().startTime() >= minStartTime) {

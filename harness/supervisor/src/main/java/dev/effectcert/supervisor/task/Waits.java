@@ -1,5 +1,6 @@
 package dev.effectcert.supervisor.task;
 
+import dev.effectcert.evidence.TimerAlignment;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -38,6 +39,11 @@ public final class Waits {
 
     public static void sleepFor(Duration duration) {
         runBlocking(() -> Thread.sleep(duration));
+    }
+
+    /** Sleeps for at most {@code period}. The threads that poll with this wake up together. */
+    public static void sleepUntilNextPeriod(Duration period) {
+        sleepFor(TimerAlignment.alignDelay(Duration.ZERO, period));
     }
 
     public static <T> T awaitResult(Future<T> future) {

@@ -41,6 +41,7 @@ public final class QuorumWriter implements EvidenceWriter {
     private StreamWriter activeStream;
     private long appendCount;
     private boolean flushScheduled;
+    private boolean tickScheduled;
     private boolean sealing;
     private long sealStartNs;
     private boolean closed;
@@ -154,6 +155,7 @@ public final class QuorumWriter implements EvidenceWriter {
 
     private void flushStreams() {
         flushScheduled = false;
+        scheduleTickIfBusy();
         if (seals.isDone()) {
             return;
         }
@@ -175,17 +177,29 @@ public final class QuorumWriter implements EvidenceWriter {
                 new IOException("stream " + key + " is fenced, deleted or bound to another writer"));
     }
 
+    /** An agent has a writer for each of hundreds of cells, so one with nothing pending sets no timer. */
+    private void scheduleTickIfBusy() {
+        if (!tickScheduled && (sealing || !backlog.isEmpty() || streams.stream().anyMatch(StreamWriter::isSending))) {
+            tickScheduled = true;
+            scheduler.scheduleTask(TICK_INTERVAL, this::runTick);
+        }
+    }
+
     private void runTick() {
+        tickScheduled = false;
         if (closed || (seals.isDone() && !seals.isCompletedExceptionally())) {
             stallDurationNs = 0;
             return;
         }
         long nowNs = scheduler.getNanoTime();
         stallDurationNs = nowNs - backlog.findOldestAppendNs().orElse(sealing ? sealStartNs : nowNs);
-        scheduler.scheduleTask(TICK_INTERVAL, this::runTick);
-        if (seals.isDone()) {
-            return;
+        if (!seals.isDone()) {
+            maintainStreams();
         }
+        scheduleTickIfBusy();
+    }
+
+    private void maintainStreams() {
         for (StreamWriter stream : streams) {
             stream.retryFailedCalls();
             if (!stream.equals(activeStream) && stream.estimateLatencyNs() > RECOVERED_LATENCY_NS) {

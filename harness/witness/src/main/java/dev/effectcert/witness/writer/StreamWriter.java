@@ -119,6 +119,10 @@ final class StreamWriter {
                 : Math.max(averageLatencyNs, scheduler.getNanoTime() - inFlight.getFirst().createdNs);
     }
 
+    boolean isSending() {
+        return !inFlight.isEmpty();
+    }
+
     boolean isSealed() {
         return chain.isClosed() && inFlight.isEmpty();
     }

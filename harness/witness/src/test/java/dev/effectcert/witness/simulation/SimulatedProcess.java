@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 /** One incarnation of a process. Its tasks wait while it is paused, and are dropped once it is killed. */
 final class SimulatedProcess implements Scheduler {
     final String name;
+    int timerCount;
     private final SimulatedClock clock;
     private boolean alive = true;
     private long resumeNs;
@@ -40,6 +41,7 @@ final class SimulatedProcess implements Scheduler {
 
     @Override
     public void scheduleTask(Duration delay, Runnable task) {
+        timerCount++;
         clock.scheduleTask(delay.toNanos(), () -> {
             if (alive && resumeNs > clock.getNanoTime()) {
                 scheduleTask(Duration.ofNanos(resumeNs - clock.getNanoTime()), task);

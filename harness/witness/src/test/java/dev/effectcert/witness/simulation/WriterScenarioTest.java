@@ -3,6 +3,7 @@ package dev.effectcert.witness.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.witness.writer.QuorumWriter;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamId;
@@ -52,6 +53,27 @@ class WriterScenarioTest {
         measureMaxStallMs(1000);
         assertThat(listRanges(1)).isEqualTo(fallbackRanges);
         assertThat(listRanges(0)).isNotEqualTo(preferredRanges);
+    }
+
+    @Test
+    void shouldSetNoTimerWhileIdleAndStillLeaveAPausedShard() {
+        SimulatedProcess process = new SimulatedProcess("idle-agent", cluster.clock);
+        QuorumWriter writer = QuorumWriter.start(
+                new QuorumWriter.Identity(SimulatedCluster.RUN_ID, 0, 1, 1),
+                List.of(cluster.createLinks(process, 0), cluster.createLinks(process, 1)),
+                0,
+                process,
+                () -> {});
+        cluster.clock.runFor(10_000 * MILLISECOND_NS);
+        int timerCount = process.timerCount;
+        cluster.clock.runFor(10_000 * MILLISECOND_NS);
+        assertThat(process.timerCount).isEqualTo(timerCount);
+
+        AtomicInteger durableCount = new AtomicInteger();
+        cluster.listNodes(0).forEach(node -> node.process.pauseFor(2000 * MILLISECOND_NS));
+        writer.append(createRecord(1), durableCount::incrementAndGet);
+        cluster.clock.runFor(40 * MILLISECOND_NS);
+        assertThat(durableCount).hasValue(1);
     }
 
     @Test
