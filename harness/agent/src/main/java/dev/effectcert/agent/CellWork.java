@@ -114,8 +114,14 @@ final class CellWork implements TaskWork {
 
     /** Saturated processors slow down a recovery without stalling any host. Blocks until the thread is interrupted. */
     private void recordSchedulingDelays() {
+        long lastStallNs = context.gateway().getLastStallNs();
         while (true) {
             Waits.sleepFor(DELAY_RECORD_PERIOD);
+            long stallNs = context.gateway().getLastStallNs();
+            if (stallNs != lastStallNs) {
+                lastStallNs = stallNs;
+                usage.noteLabStall();
+            }
             Duration delay = usage.estimateSchedulingDelay(DELAY_RECORD_PERIOD);
             if (usage.isBusy() && delay.compareTo(MIN_RECORDED_DELAY) >= 0) {
                 context.recordEvent(new SchedulingDelayed(DELAY_RECORD_PERIOD.toNanos(), delay.toNanos()));

@@ -32,9 +32,9 @@ public interface Machine {
         return load.getProcessorCount() > getCoreCount() ? getSystem()::getCpuLoad : load;
     }
 
-    /** Returns a meter of the factor, at least 1, by which scheduling delays slow down a thread that computes. */
+    /** Returns a meter of the factor, at least 1, by which scheduling delays slow down a host that computes. */
     default DoubleSupplier createSlowdownMeter() {
-        return new ProcessorSlowdown();
+        return ProcessorSlowdown.INSTANCE;
     }
 
     default long measureAvailableBytes() {

@@ -6,6 +6,7 @@ import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.daemon.AgentDaemon;
 import dev.effectcert.lab.daemon.CoordinatorDaemon;
 import dev.effectcert.lab.daemon.WitnessDaemon;
+import dev.effectcert.supervisor.task.SessionWeight;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -32,6 +33,7 @@ public abstract sealed class DaemonCommand implements Callable<Integer> {
     public static final class Witness extends DaemonCommand {
         @Override
         void runDaemon(LabFile lab) throws IOException, InterruptedException {
+            SessionWeight.raiseWeight(SessionWeight.SERVER_WEIGHT);
             WitnessDaemon.runDaemon(lab, name);
         }
     }
@@ -40,6 +42,8 @@ public abstract sealed class DaemonCommand implements Callable<Integer> {
     public static final class Agent extends DaemonCommand {
         @Override
         void runDaemon(LabFile lab) throws IOException, InterruptedException {
+            // The kernel splits this between the processors, so on each the agent outweighs a host.
+            SessionWeight.raiseWeight(2 * Runtime.getRuntime().availableProcessors());
             AgentDaemon.runDaemon(lab, name);
         }
     }

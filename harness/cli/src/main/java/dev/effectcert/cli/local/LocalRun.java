@@ -136,7 +136,17 @@ public final class LocalRun {
     public RunResult executeRun(SigningKey signingKey, Consumer<RunProgress> listener)
             throws IOException, InterruptedException {
         Path logDirectory = outputDirectory.resolve(RunExecution.LOG_DIRECTORY);
-        return executeRun(signingKey, lab -> new NodeProcesses(lab, logDirectory, size.isSmall()), listener);
+        boolean isShort = size.isSmall() && !runsAllExperiments();
+        return executeRun(signingKey, lab -> new NodeProcesses(lab, logDirectory, isShort), listener);
+    }
+
+    /** Those take minutes however small the load is, and a full collection of the agent's heap would discard all attempts. */
+    private boolean runsAllExperiments() {
+        return run.replay() == null
+                && plan.getProfile()
+                        .findExperiments()
+                        .filter(experiments -> experiments.filter() == null && experiments.samplePercent() == 100)
+                        .isPresent();
     }
 
     /** Cancels the run if it has reached its agents. A listener may call this. */

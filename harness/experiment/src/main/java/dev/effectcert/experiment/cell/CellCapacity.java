@@ -54,6 +54,7 @@ public final class CellCapacity {
     private final LongSupplier freeDiskBytes;
     private final DoubleSupplier loadMeter;
     private final DoubleSupplier slowdownMeter;
+    private final StallBackoff backoff;
     private final Set<CellTask> cells = new HashSet<>();
     private final Set<MainTask> mainTasks = new HashSet<>();
     private double meanLoad;
@@ -96,6 +97,12 @@ public final class CellCapacity {
         /** Returns how much of the last {@code period} a thread that computes would have waited for a processor. */
         public Duration estimateSchedulingDelay(Duration period) {
             return Duration.ofNanos((long) (period.toNanos() * (1 - 1 / meanSlowdown)));
+        }
+
+        public void noteLabStall() {
+            synchronized (CellCapacity.this) {
+                backoff.noteStall(countBusyCells());
+            }
         }
 
         public boolean isBusy() {
@@ -146,6 +153,7 @@ public final class CellCapacity {
         this.machine = machine;
         this.freeDiskBytes = freeDiskBytes;
         loadMeter = machine.createLoadMeter();
+        backoff = new StallBackoff(machine.getCoreCount(), System::nanoTime);
         slowdownMeter = machine.createSlowdownMeter();
     }
 
@@ -187,7 +195,9 @@ public final class CellCapacity {
         meanSlowdown += LOAD_SMOOTHING_FACTOR * (slowdown - meanSlowdown);
         int busyCount = countBusyCells();
         busyLimit = Math.clamp(
-                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) ? (long) busyCount + getMaxStartingCount() : 0,
+                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB)
+                        ? Math.min(busyCount + getMaxStartingCount(), backoff.computeLimit())
+                        : 0,
                 Math.min(getMinBusyCount(), maxCellCount),
                 maxCellCount);
         int slotCount = Math.max(1, busyLimit - countCells(State.FINISHING));

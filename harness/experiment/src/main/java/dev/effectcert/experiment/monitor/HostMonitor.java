@@ -1,8 +1,7 @@
 package dev.effectcert.experiment.monitor;
 
-import dev.effectcert.supervisor.task.Waits;
-import dev.effectcert.evidence.TimerAlignment;
 import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.TimerAlignment;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.proxy.HostLinks;
 import dev.effectcert.proxy.monitor.LinkMonitor;
@@ -10,6 +9,7 @@ import dev.effectcert.proxy.monitor.RequestProfile;
 import dev.effectcert.supervisor.engine.HostClient;
 import dev.effectcert.supervisor.engine.Incarnation;
 import dev.effectcert.supervisor.task.TaskScope;
+import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -100,17 +100,17 @@ public final class HostMonitor {
     private void checkHealth(Incarnation incarnation, Sender sender, HealthCheckSchedule schedule) {
         long startNs = recorder.getTimeNs();
         client.startHealthCheck(health -> {
-        boolean isRunning = switch (health) {
-            case HEALTHY, ERROR_STATUS -> true;
-            // A draining host may close its port. As a stall, that would cast doubt on a lease that it drops.
-            case NOT_LISTENING -> incarnation.isExitRequested();
-            case NO_RESPONSE -> false;
-        };
-        if (isRunning) {
-            noteTraffic(sender);
-            schedule.noteLatency(recorder.getTimeNs() - startNs);
-        }
-        schedule.endCheck();
+            boolean isRunning = switch (health) {
+                case HEALTHY, ERROR_STATUS -> true;
+                // A draining host may close its port. As a stall, that would cast doubt on a lease that it drops.
+                case NOT_LISTENING -> incarnation.isExitRequested();
+                case NO_RESPONSE -> false;
+            };
+            if (isRunning) {
+                noteTraffic(sender);
+                schedule.noteLatency(recorder.getTimeNs() - startNs);
+            }
+            schedule.endCheck();
         });
     }
 }

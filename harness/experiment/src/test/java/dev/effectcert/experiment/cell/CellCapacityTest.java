@@ -49,6 +49,17 @@ class CellCapacityTest {
     }
 
     @Test
+    void shouldOfferFewerSlotsThanCellsAreWorkingAfterAStall() {
+        addCells(19, State.WORKING);
+        CellCapacity.CellTask stalledCell = capacity.addCellTask();
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(24);
+
+        stalledCell.noteLabStall();
+
+        assertThat(capacity.measureOffer().slotCount()).isLessThan(20);
+    }
+
+    @Test
     void shouldLeaveHalfOfEverySandboxLimit() {
         addCells(10, State.WORKING);
         assertThat(capacity.measureOffer().cellCount()).isEqualTo(14);

@@ -1,7 +1,5 @@
 package dev.effectcert.supervisor.engine;
 
-import java.util.function.Consumer;
-import io.vertx.core.AsyncResult;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.effectcert.protocol.Dispatch;
 import dev.effectcert.protocol.Json;
@@ -14,6 +12,7 @@ import dev.effectcert.transport.Network;
 import dev.effectcert.transport.NetworkAlias;
 import dev.effectcert.transport.VertxRuntime;
 import io.netty.channel.ConnectTimeoutException;
+import io.vertx.core.AsyncResult;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -32,6 +31,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

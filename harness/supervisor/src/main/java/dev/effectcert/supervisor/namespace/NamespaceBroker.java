@@ -1,5 +1,6 @@
 package dev.effectcert.supervisor.namespace;
 
+import dev.effectcert.supervisor.task.SessionWeight;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
@@ -39,6 +40,7 @@ public final class NamespaceBroker {
     public static void main(String[] arguments) throws IOException {
         // A thread in a sandbox's mount namespace could not find this class.
         var _ = Libc.CallException.class.getName();
+        SessionWeight.raiseWeight(SessionWeight.SERVER_WEIGHT);
         HelperProcess.serveRequests(NamespaceBroker::handleRequest);
     }
 

@@ -1,13 +1,13 @@
 package dev.effectcert.supervisor.process;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads the children of a process from /proc. */
 final class ChildLists {
@@ -18,9 +18,7 @@ final class ChildLists {
 
     /** Includes every process that is a child of {@code parentPid} throughout the call. */
     static Set<Integer> listChildPids(int parentPid) {
-        return HAS_CHILDREN_FILES
-                ? readUntilComplete(() -> readChildrenFiles(parentPid))
-                : scanForChildPids(parentPid);
+        return HAS_CHILDREN_FILES ? readUntilComplete(() -> readChildrenFiles(parentPid)) : scanForChildPids(parentPid);
     }
 
     /**
@@ -30,7 +28,8 @@ final class ChildLists {
     static Set<Integer> listAdoptedPids(int adopterPid) {
         if (HAS_CHILDREN_FILES) {
             Path mainThread = Path.of("/proc/" + adopterPid + "/task/" + adopterPid);
-            Set<Integer> pids = readUntilComplete(() -> streamChildPids(mainThread).collect(Collectors.toSet()));
+            Set<Integer> pids =
+                    readUntilComplete(() -> streamChildPids(mainThread).collect(Collectors.toSet()));
             if (!ProcessStat.isExiting(mainThread)) {
                 return pids;
             }

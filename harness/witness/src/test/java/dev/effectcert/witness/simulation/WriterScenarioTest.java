@@ -3,7 +3,6 @@ package dev.effectcert.witness.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.effectcert.witness.writer.QuorumWriter;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamId;
@@ -12,6 +11,7 @@ import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.stream.Batch;
 import dev.effectcert.witness.rpc.ByteRange;
 import dev.effectcert.witness.rpc.StreamKey;
+import dev.effectcert.witness.writer.QuorumWriter;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
