@@ -51,6 +51,12 @@ public final class SelftestCommand implements Callable<Integer> {
     @Option(names = "--short", description = "Runs only the scenarios or the profile that each expectation names.")
     boolean isShort;
 
+    @Option(
+            names = "--batched",
+            description =
+                    "As --short, but each experiment runs in a batch. Leaves out the engines that no batch concerns.")
+    boolean isBatched;
+
     @Option(names = "--seeds", paramLabel = "N", description = "The number of seeds for each engine. Default: 1.")
     int seedCount = 1;
 
@@ -121,10 +127,13 @@ public final class SelftestCommand implements Callable<Integer> {
                 suiteDirectory, () -> Installation.getEnginesDirectory().resolve("variants/selftest")));
         List<TestCase> cases = new ArrayList<>();
         for (Expectation expectation : selectExpectations(suite)) {
-            cases.addAll(
-                    isShort
-                            ? suite.listShortCases(expectation, profile)
-                            : List.of(suite.createWholeCase(expectation, profile)));
+            if (isBatched) {
+                cases.addAll(suite.listBatchedCases(expectation, profile));
+            } else if (isShort) {
+                cases.addAll(suite.listShortCases(expectation, profile));
+            } else {
+                cases.add(suite.createWholeCase(expectation, profile));
+            }
         }
         return cases;
     }

@@ -121,6 +121,21 @@ record Suite(Path directory) {
                 .toList();
     }
 
+    /** Returns the short case of {@code expectation} with shared faults, or none if batches cannot change its result. */
+    List<TestCase> listBatchedCases(Expectation expectation, String profile) throws IOException {
+        if (expectation.experiment() == null && expectation.profile() == null) {
+            return List.of();
+        }
+        TestCase testCase = listShortCases(expectation, profile).getFirst();
+        Experiment replay = testCase.replay();
+        if (replay == null) {
+            return Profiles.load(testCase.profile()).findExperiments().isPresent() ? List.of(testCase) : List.of();
+        }
+        List<Experiment> batch =
+                SiblingSelector.createBatch(Manifests.load(EngineLocator.locateManifest(testCase.engine())), replay);
+        return batch.size() > 1 ? List.of(testCase.withBatch(batch)) : List.of();
+    }
+
     private static Scenario getScenario(List<Scenario> scenarios, String name, Expectation expectation) {
         return scenarios.stream()
                 .filter(scenario -> scenario.name().equals(name))

@@ -52,7 +52,7 @@ record TrialRunner(List<Long> seeds, Path outputDirectory, boolean keepsAllOutpu
                     parallelism,
                     (testCase, seed, directory) -> new ExperimentReplay(
                                     testCase.engine(), testCase.upgradeFrom(), Profiles.load(testCase.profile()), seed)
-                            .createRun(Objects.requireNonNull(testCase.replay()), directory)
+                            .createRun(Objects.requireNonNull(testCase.replay()), testCase.batch(), directory)
                             .executeRun(coordinator));
         }
         PathUtils.deleteDirectory(labDirectory);

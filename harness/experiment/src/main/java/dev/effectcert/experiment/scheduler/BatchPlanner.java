@@ -62,11 +62,12 @@ record BatchPlanner(long seed, int batchSize, Set<Experiment> scenarios) {
                             () -> batches.add(List.of(job)));
         }
         jobsByKey.values().forEach(group -> group.sort(POINT_ORDER));
-        jobsByKey.values().forEach(group -> batches.addAll(splitEvenly(group, Math.ceilDiv(group.size(), batchSize))));
+        jobsByKey.values().forEach(group -> batches.addAll(splitEvenly(group, batchSize)));
         return batches;
     }
 
-    static List<List<Job>> splitEvenly(List<Job> jobs, int partCount) {
+    static List<List<Job>> splitEvenly(List<Job> jobs, int maxSize) {
+        int partCount = Math.ceilDiv(jobs.size(), maxSize);
         List<List<Job>> parts = new ArrayList<>();
         for (int index = 0; index < partCount; index++) {
             parts.add(

@@ -67,8 +67,9 @@ public final class RetryRules {
     }
 
     /**
-     * Returns the batches in which the jobs of {@code batch} run again that {@code outcomes} leave in need of an attempt. One that
-     * has missed without noise runs alone. Each batch is smaller than {@code batch}, so every job runs alone in the end.
+     * Returns the batches in which the jobs of {@code batch} run that {@code outcomes} leave in need of an attempt. One that has missed
+     * without noise runs alone. Those that the cell did not begin form batches of as many as it did, which other cells can take
+     * at once. Each batch is smaller than {@code batch}, so every job runs alone in the end.
      */
     public static List<List<Job>> planRemainder(List<Job> batch, List<Outcome> outcomes) {
         Map<Experiment, List<Status>> statuses = groupStatuses(outcomes);
@@ -78,17 +79,21 @@ public final class RetryRules {
                 .collect(Collectors.toSet());
         List<List<Job>> batches = new ArrayList<>();
         List<Job> disturbed = new ArrayList<>();
+        List<Job> unattempted = new ArrayList<>();
         for (Job job : batch) {
-            if (needsAttempt(job, statuses.getOrDefault(job.experiment(), List.of()))) {
-                if (missed.contains(job.experiment())) {
-                    batches.add(List.of(job));
-                } else {
-                    disturbed.add(job);
-                }
+            List<Status> ownStatuses = statuses.get(job.experiment());
+            if (ownStatuses == null) {
+                unattempted.add(job);
+            } else if (needsAttempt(job, ownStatuses) && missed.contains(job.experiment())) {
+                batches.add(List.of(job));
+            } else if (needsAttempt(job, ownStatuses)) {
+                disturbed.add(job);
             }
         }
-        batches.addAll(
-                BatchPlanner.splitEvenly(disturbed, Math.ceilDiv(disturbed.size(), Math.ceilDiv(batch.size(), 2))));
+        int halfSize = Math.ceilDiv(batch.size(), 2);
+        int attemptedCount = batch.size() - unattempted.size();
+        batches.addAll(BatchPlanner.splitEvenly(disturbed, halfSize));
+        batches.addAll(BatchPlanner.splitEvenly(unattempted, attemptedCount == 0 ? halfSize : attemptedCount));
         return batches;
     }
 

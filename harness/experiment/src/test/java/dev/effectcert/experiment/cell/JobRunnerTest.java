@@ -67,6 +67,7 @@ class JobRunnerTest {
         final Map<Job, Status> statusesInBatch = new HashMap<>();
         Status status = Status.LANDED;
         boolean erasesBatches;
+        int maxAttemptedCount = Integer.MAX_VALUE;
         int maxJobCount = Integer.MAX_VALUE;
         boolean hasFailedTrace;
         boolean hasFailedOver;
@@ -97,8 +98,10 @@ class JobRunnerTest {
         public void runBatch(List<Job> jobs) {
             outcomes.replaceAll(
                     outcome -> new Outcome(outcome.experiment(), outcome.status(), true, outcome.isBatched()));
-            jobs.forEach(job -> outcomes.add(
-                    new Outcome(job.experiment(), statusesInBatch.getOrDefault(job, status), false, true)));
+            jobs.stream()
+                    .limit(maxAttemptedCount)
+                    .forEach(job -> outcomes.add(
+                            new Outcome(job.experiment(), statusesInBatch.getOrDefault(job, status), false, true)));
         }
 
         @Override
@@ -300,6 +303,17 @@ class JobRunnerTest {
                 .isEqualTo(new JobReport(false, List.of(PAUSES.subList(0, 2), PAUSES.subList(2, 4))));
         assertThat(runner.runBatch(PAUSES.subList(0, 2)).followUps())
                 .containsExactly(PAUSES.subList(0, 1), PAUSES.subList(1, 2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 2, 2", "1, 3, 1", "2, 1, 2"})
+    void shouldPassOnTheJobsThatTheCellDidNotBegin(int attemptedCount, int expectedBatchCount, int expectedSize) {
+        cell.maxAttemptedCount = attemptedCount;
+
+        List<List<Job>> followUps = runner.runBatch(PAUSES).followUps();
+
+        assertThat(followUps).hasSize(expectedBatchCount).allMatch(batch -> batch.size() == expectedSize);
+        assertThat(followUps.stream().flatMap(List::stream)).isEqualTo(PAUSES.subList(attemptedCount, PAUSES.size()));
     }
 
     @Test

@@ -1,14 +1,22 @@
 package dev.effectcert.plan.experiment;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Chooses second faults. Each first fault draws from its own seed, so no sample depends on another. */
+/** Chooses second faults. Each draw has a seed of its own, so no sample depends on the order of the others. */
 record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
     /** A traced fault stands for all the single faults that start the same recovery, and its messages get this many shares. */
     private static final int TRACED_FAULT_WEIGHT = 50;
@@ -57,10 +65,27 @@ record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
                 .filter(second ->
                         second.point().step() > firstStep || second.point().equals(Point.COMPLETION))
                 .toList();
-        return Stream.concat(
-                        recoveryFaults,
-                        shuffleInjections(single, laterInjections).limit(pairsPerFault))
+        return Stream.concat(recoveryFaults, drawByBatch(single, injections, laterInjections).stream())
                 .map(second -> appendInjection(single, second));
+    }
+
+    /**
+     * First faults with one action and release draw the same {@link BatchKey}s, so that their pairs can share faults. Each then draws
+     * its own second fault for that key. So every one of the {@code candidates} is as likely as in an independent draw.
+     */
+    private List<Injection> drawByBatch(Experiment single, List<Injection> injections, List<Injection> candidates) {
+        Injection first = single.injections().getFirst();
+        Experiment withoutPoint =
+                single.withInjections(List.of(new Injection(Point.SUBMISSION, first.action(), first.release())));
+        Function<Injection, Optional<BatchKey>> keyFinder = second -> BatchKey.findKey(appendInjection(single, second));
+        Map<Optional<BatchKey>, Deque<Injection>> candidatesByKey = shuffleInjections(single, candidates)
+                .collect(Collectors.groupingBy(keyFinder, Collectors.toCollection(ArrayDeque::new)));
+        return shuffleInjections(withoutPoint, injections)
+                .filter(Set.copyOf(candidates)::contains)
+                .limit(pairsPerFault)
+                .map(keyFinder)
+                .map(key -> Objects.requireNonNull(candidatesByKey.get(key)).remove())
+                .toList();
     }
 
     /** These put two recoveries of one step side by side or in a row, so they run under every seed. */

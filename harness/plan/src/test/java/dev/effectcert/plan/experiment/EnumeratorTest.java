@@ -218,6 +218,24 @@ class EnumeratorTest {
     }
 
     @Test
+    void shouldDrawOneBatchKeyForEqualFirstActionsAtOneStep() {
+        for (int seed = 0; seed < 20; seed++) {
+            List<Experiment> pairs = new PairSampler(new ActionCatalog(MANIFEST), seed, 1)
+                    .samplePairs(TRACE).stream()
+                            .filter(pair -> {
+                                Injection first = pair.injections().getFirst();
+                                return first.action() == ActionKind.STOP_HOST
+                                        && first.point().step() == 0
+                                        && !first.point().kind().isMessage();
+                            })
+                            .toList();
+
+            assertThat(pairs).hasSizeGreaterThan(1);
+            assertThat(pairs.stream().map(BatchKey::findKey).distinct()).hasSize(1);
+        }
+    }
+
+    @Test
     void shouldDelayEveryRevealedMessageUnderEverySeed() {
         List<Point> points = Stream.concat(POINTS.stream(), Stream.of(2, 3, 4).map(EnumeratorTest::createVariant))
                 .toList();
