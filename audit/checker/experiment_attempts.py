@@ -1,5 +1,6 @@
 """Splits the records of a cell into attempts at experiments."""
 
+import hashlib
 import json
 from dataclasses import dataclass
 
@@ -10,14 +11,17 @@ from audit.engine.settings import JsonObject
 
 @dataclass
 class ExperimentAttempt:
-    # The cell's records, from `ExperimentStarted` to `ExperimentEnded` if there is one.
+    # The cell's records, from `ExperimentStarted` or `BatchStarted` to `ExperimentEnded` if there is one.
     records: list[EvidenceRecord]
     # The stalls of the cell and of its agent, at any time.
     stalls: list[EvidenceRecord]
+    # None for an experiment that ran alone, and for a whole batch.
+    batch_index: int | None = None
 
     @property
     def experiment(self) -> JsonObject:
-        return dict(self.records[0].event["experiment"])
+        start = self.records[0].event
+        return dict(start["experiment"] if self.batch_index is None else start["experiments"][self.batch_index])
 
     @property
     def has_ended(self) -> bool:
@@ -55,12 +59,36 @@ def format_key(value: JsonObject) -> str:
     return json.dumps(value, sort_keys=True)
 
 
+def _digest_event(record: EvidenceRecord) -> str:
+    encoding = json.dumps(record.event, separators=(",", ":")).encode()
+    return f"{record.type_name}:{hashlib.sha256(encoding).hexdigest()[-16:]}"
+
+
+def _select_attempt(batch: ExperimentAttempt, index: int) -> ExperimentAttempt:
+    """Omits the injections of the siblings, and the faults that are not attributed to the experiment at `index`."""
+    records = [record for record in batch.records if record.event.get("batchIndex", index) == index]
+    digests = {record.event["eventDigest"] for record in records if record.type_name == "ActionRecorded"}
+    own = [record for record in records if record.type_name != "FaultDeclared" or _digest_event(record) in digests]
+    return ExperimentAttempt(own, batch.stalls, index)
+
+
 def list_experiment_attempts(task: Task) -> list[ExperimentAttempt]:
+    attempts: list[ExperimentAttempt] = []
+    for period in list_work_periods(task):
+        if period.records[0].type_name == "BatchStarted":
+            attempts += (_select_attempt(period, index) for index in range(len(period.records[0].event["experiments"])))
+        else:
+            attempts.append(period)
+    return attempts
+
+
+def list_work_periods(task: Task) -> list[ExperimentAttempt]:
+    """Returns one element for each experiment that ran alone, and one for each batch."""
     records = [record for _, record in sorted(task.records.items())]
     stalls = [record for record in records if record.type_name.endswith("Stalled")]
     attempts: list[ExperimentAttempt] = []
     for record in records:
-        if record.type_name == "ExperimentStarted":
+        if record.type_name in ("ExperimentStarted", "BatchStarted"):
             attempts.append(ExperimentAttempt([record], stalls))
         elif attempts and not attempts[-1].has_ended and record.cell is not None:
             attempts[-1].records.append(record)

@@ -1,4 +1,4 @@
-"""A pass covers every required experiment, in sealed tasks, and a cell runs one at a time."""
+"""A pass covers every required experiment, in sealed tasks, and a cell runs one, or one batch, at a time."""
 
 import itertools
 from collections.abc import Iterator
@@ -7,7 +7,7 @@ from audit.checker.experiment_attempts import (
     ExperimentAttempt,
     format_key,
     list_covering_attempts,
-    list_experiment_attempts,
+    list_work_periods,
 )
 from audit.checker.history import History, Run
 from audit.checker.task import Task
@@ -33,6 +33,9 @@ def _list_required_experiments(run: Run) -> dict[str, JsonObject]:
 
 
 def _had_nothing_to_act_on(attempt: ExperimentAttempt) -> bool:
+    """A miss in a batch waives nothing."""
+    if attempt.batch_index is not None:
+        return False
     return attempt.has_ended and bool(
         attempt.find_records("ActionInapplicable")
         # No run of the audit certifies, so each may leave out a loss of power.
@@ -97,7 +100,7 @@ def check_experiment_counts(_history: History, run: Run) -> Iterator[str]:
 
 
 def check_one_experiment_at_a_time(_history: History, _run: Run, task: Task) -> Iterator[str]:
-    for attempt, successor in itertools.pairwise(list_experiment_attempts(task)):
+    for attempt, successor in itertools.pairwise(list_work_periods(task)):
         # A lost task can lack any record that was not acknowledged.
         if task.is_closed and not attempt.has_ended:
             yield f"record {successor.records[0].sequence} starts an experiment while the cell runs another"

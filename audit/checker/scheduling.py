@@ -49,7 +49,9 @@ def check_sealed_experiments_not_repeated(_history: History, run: Run) -> Iterat
 
 
 def _list_settled_experiments(task: Task) -> set[str]:
-    last_attempts = {format_key(attempt.experiment): attempt for attempt in list_experiment_attempts(task)}
+    """An experiment that has landed in a batch may still have to run alone."""
+    attempts = (attempt for attempt in list_experiment_attempts(task) if attempt.batch_index is None)
+    last_attempts = {format_key(attempt.experiment): attempt for attempt in attempts}
     return {
         key
         for key, attempt in last_attempts.items()

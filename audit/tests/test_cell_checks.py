@@ -126,6 +126,19 @@ class CellChecksTest(HistoryTestCase):
         self.passed.verdict["coverage"]["experiments"] = {"requiredLanded": 2}
         self.assert_violations("check_experiment_counts")
 
+    def add_batch(self, events):
+        self.require_experiment()
+        sibling = BASE | {"injections": [{"point": REPLY, "action": "crash-host"}]}
+        for name, event in [("BatchStarted", {"experiments": [sibling, EXPERIMENT]}), *events, ("ExperimentEnded", {})]:
+            add_event(self.cell, name, event)
+
+    def test_accepts_experiment_of_a_batch_only_by_its_own_records(self):
+        self.add_batch([(name, event | {"batchIndex": 0}) for name, event in list_applied_events(1)])
+        self.add_batch([("ActionInapplicable", {"injection": 0, "batchIndex": 1})])
+        self.assert_violations("check_pass_needs_every_experiment")
+        self.add_batch([(name, event | {"batchIndex": 1}) for name, event in list_applied_events(1)])
+        self.assert_violations()
+
     def test_reports_overlapping_experiments_of_one_cell(self):
         add_event(self.cell, "ExperimentStarted", {"experiment": EXPERIMENT})
         self.add_attempt()
