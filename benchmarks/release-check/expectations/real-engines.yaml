@@ -18,6 +18,7 @@ engines:
   - {engine: ../../target/release-pairs/db-scheduler-12.0.0/engine.yaml, outcome: pass, scenarios: [stop/after-claim, pause/after-claim]}
   - {engine: ../../engines/pg-boss/engine.yaml, outcome: pass, experiment: experiments/slow-successor.json}
   - {engine: ../../engines/db-scheduler/engine.yaml, outcome: pass, experiment: experiments/occupied-workers.json}
+  - {engine: ../../engines/db-scheduler/engine.yaml, name: db-scheduler-synchronous-commit, outcome: pass, experiment: ../../engines/variants/selftest/experiments/held-syncs.json}
   - {engine: ../../engines/dbos/engine.yaml, outcome: pass, scenarios: [rival-restart, pause/after-claim]}
   - {engine: ../../engines/quartz/engine.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored]}
   - {engine: ../../engines/temporal/engine.yaml, outcome: pass, scenarios: [pause/after-claim, crash/effect-stored]}

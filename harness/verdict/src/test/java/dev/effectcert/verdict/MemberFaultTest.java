@@ -95,6 +95,16 @@ class MemberFaultTest {
         repeatStep().completeWorkflow(START_MS - 5).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
+    /** The close is recorded 10 ms after the completion, which is within the record delay. */
+    @ParameterizedTest
+    @EnumSource
+    void shouldNotDateACloseBeforeTheCrashOfItsMember(RequestState state) {
+        injectFault(Fault.Kind.CRASH, PRIMARY);
+        endConnection(PRIMARY, state);
+
+        repeatStep().completeWorkflow(START_MS - 5).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
     @Test
     void shouldLetAnIsolationExcuseNothingIfTheMemberCompletedTheWorkflowMeanwhile() {
         injectFault(Fault.Kind.PARTITION, PRIMARY);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The result that one test engine must get. Its paths are relative to the directory of its {@link Suite}.
  *
  * @param engine a value of {@code --engine}
+ * @param name overrides the name that follows from {@code engine}, so that one engine can have several entries
  * @param upgradeFrom a value of {@code --upgrade-from}
  * @param requirement the requirement that must have {@code reason}; without both, only the outcome is compared
  * @param experiment for a defect that only an experiment shows, the file of that experiment
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Expectation(
         String engine,
+        @Nullable String name,
         @Nullable String upgradeFrom,
         Outcome outcome,
         @Nullable Requirement requirement,
@@ -39,8 +41,11 @@ record Expectation(
         return build.equals(EngineLocator.REFERENCE) || build.startsWith(EngineLocator.VARIANT_PREFIX);
     }
 
-    /** Returns the variant's name, {@code reference}, or the manifest's directory and base name, as in {@code dbos-engine}. */
+    /** Defaults to the variant's name, {@code reference}, or the manifest's directory and base name, as in {@code dbos-engine}. */
     String getName() {
+        if (name != null) {
+            return name;
+        }
         if (isBuiltIn()) {
             return engine.substring(engine.indexOf(':') + 1);
         }

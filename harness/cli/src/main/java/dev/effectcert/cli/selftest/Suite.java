@@ -37,7 +37,10 @@ record Suite(Path directory) {
             FieldChecks checks = new FieldChecks(file.toString());
             checks.require(!entries.isEmpty(), "engines", "must have at least one entry");
             for (Expectation entry : entries) {
-                checks.require(names.add(entry.getName()), entry.engine(), "has the name of an earlier entry");
+                checks.require(
+                        names.add(entry.getName()),
+                        entry.engine(),
+                        "has the name of an earlier entry; give it a name of its own");
                 validateEntry(checks, entry);
             }
             expectations.addAll(entries);
@@ -61,6 +64,11 @@ record Suite(Path directory) {
     }
 
     private static void validateEntry(FieldChecks checks, Expectation entry) {
+        // The name becomes part of a directory's name.
+        checks.require(
+                entry.name() == null || entry.name().matches("[A-Za-z0-9][\\w.-]*"),
+                entry.engine(),
+                "name must start with a letter or a digit, and have only those, \"_\", \".\" and \"-\"");
         checks.require(
                 (entry.requirement() == null) == (entry.reason() == null),
                 entry.engine(),

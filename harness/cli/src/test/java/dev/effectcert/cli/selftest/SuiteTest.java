@@ -45,6 +45,7 @@ class SuiteTest {
             {engine: build/broken.yaml, outcome: fail, scenarios: [absent]} | "absent" is not one of [slow-step
             {engine: build/broken.yaml, outcome: fail, scenarios: [slow-step], profile: a.yaml} | only one of
             {engine: reference, outcome: pass}, {engine: reference, outcome: fail} | name of an earlier entry
+            {engine: reference, name: ../other, outcome: pass} | name must start with a letter or a digit
             """)
     void shouldRefuseInvalidEntries(String entries, String expectedMessage) throws IOException {
         Suite suite = createSuite(entries);
@@ -52,6 +53,20 @@ class SuiteTest {
         assertThatThrownBy(() -> listShortCases(suite))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void shouldAcceptASecondEntryOfOneEngineUnderItsOwnName() throws IOException {
+        Suite suite = createSuite("{engine: reference, outcome: pass}, {engine: reference, name: twin, outcome: pass}");
+
+        assertThat(listShortCases(suite)).extracting(TestCase::name).containsExactly("reference", "twin");
+    }
+
+    @Test
+    void shouldLoadTheSuiteOfTheReleaseCheck() throws IOException {
+        assertThat(new Suite(Path.of("../../benchmarks/release-check")).loadExpectations())
+                .extracting(Expectation::getName)
+                .contains("db-scheduler-asynchronous-commit", "db-scheduler-synchronous-commit");
     }
 
     @Test

@@ -58,10 +58,9 @@ public final class ConnectionFacts {
                 doubtfulEnds.addRecord(sender, end);
             }
             if (!stalePools.containsKey(sender) && leavesStalePool(end)) {
+                long startNs = findEarliestEndNs(end, streamStalePoolCauses(end));
                 stalePools.put(
-                        sender,
-                        Fact.createForRecord(
-                                Kind.STALE_POOL, sender, end, end.timeNs() - recordDelayNs, TimeRange.INFINITY_NS));
+                        sender, Fact.createForRecord(Kind.STALE_POOL, sender, end, startNs, TimeRange.INFINITY_NS));
             }
         }
         // The drop of a message also records a reset, of one connection among any number.
@@ -83,7 +82,12 @@ public final class ConnectionFacts {
                         .streamRecords(sender, window.addMargin(recordDelayNs))
                         .filter(end -> hasFailedRequest(end)
                                 || end.timeNs() - end.event().ageNs() <= startNs)
-                        .map(end -> Fact.createMeasured(Kind.CLOSED_CONNECTION, sender, end, recordDelayNs)));
+                        .map(end -> Fact.createForRecord(
+                                Kind.CLOSED_CONNECTION,
+                                sender,
+                                end,
+                                findEarliestEndNs(end, streamTargetExits(end)),
+                                end.timeNs())));
     }
 
     /** Returns whether any connection of {@code sender} ended in {@code window}, whichever side ended it. */
@@ -148,20 +152,50 @@ public final class ConnectionFacts {
     /** A claim link carries no renewal and no completion write. */
     private boolean leavesStalePool(Recorded<ConnectionEnded> end) {
         ConnectionEnded event = end.event();
-        if (event.claimLink() || event.requestState() == RequestState.PENDING) {
-            return false;
+        return !event.claimLink()
+                && event.requestState() != RequestState.PENDING
+                && (event.initiator() == Initiator.HARNESS
+                        || (isEndedByTarget(end) && overlapsFault(end, streamStalePoolCauses(end), stallNs)));
+    }
+
+    private Stream<Fact> streamStalePoolCauses(Recorded<ConnectionEnded> end) {
+        ConnectionEnded event = end.event();
+        Stream<Fact> ownFaults = processFacts
+                .streamForHost(event.sender().host(), end.getAgent())
+                .filter(fault -> event.sender().equals(fault.sender()));
+        if (event.initiator() == Initiator.HARNESS) {
+            return ownFaults.filter(fault -> fault.kind() == Kind.RESET);
         }
-        NodeId target = event.target();
-        Stream<Fact> targetFaults = target.namesHost()
+        return Stream.concat(
+                event.target().namesHost()
+                        ? streamTargetExits(end)
+                        : streamServiceFaults(event.target(), event.sender()),
+                ownFaults.filter(fault -> fault.kind().cutsOffHost()));
+    }
+
+    /** Streams the exits of the peer or the member that closed the connection of {@code end}. */
+    private Stream<Fact> streamTargetExits(Recorded<ConnectionEnded> end) {
+        NodeId target = end.event().target();
+        if (!isEndedByTarget(end)) {
+            return Stream.empty();
+        }
+        return target.namesHost()
                 ? processFacts
                         .streamHostExits()
                         .filter(exit -> Objects.requireNonNull(exit.sender()).host() == target.index())
-                : streamServiceFaults(target, event.sender());
-        Stream<Fact> ownFaults = processFacts
-                .streamForHost(event.sender().host(), end.getAgent())
-                .filter(fault -> fault.kind().cutsOffHost() && event.sender().equals(fault.sender()));
-        return event.initiator() == Initiator.HARNESS
-                || (isEndedByTarget(end) && overlapsFault(end, Stream.concat(targetFaults, ownFaults), stallNs));
+                : processFacts
+                        .streamOutages()
+                        .filter(outage -> processFacts.findMember(outage).equals(Optional.of(target)));
+    }
+
+    /** An end is recorded late, but follows the start of whichever of {@code causes} brought it about. */
+    private long findEarliestEndNs(Recorded<?> end, Stream<Fact> causes) {
+        long causeNs = causes.filter(cause -> overlapsFault(end, Stream.of(cause), stallNs))
+                .mapToLong(cause -> clocks.convertRange(cause.period(), cause.agent(), end.getAgent())
+                        .minNs())
+                .min()
+                .orElse(-TimeRange.INFINITY_NS);
+        return Math.clamp(causeNs, end.timeNs() - recordDelayNs, end.timeNs());
     }
 
     /** A stale connection to a follower or a monitor fails no renewal and no write. */

@@ -216,6 +216,13 @@ public record Fact(
         return new Fact(kind, sender, agent, newPeriod, records);
     }
 
+    /** Returns this fact without its part before {@code earliestNs}. */
+    public Fact withEarliestStart(long earliestNs) {
+        long startNs = Math.clamp(earliestNs, getStartNs(), getEndNs());
+        long uncertaintyNs = Math.max(0, startUncertaintyNs - (startNs - getStartNs()));
+        return new Fact(kind, sender, agent, new TimeRange(startNs, getEndNs()), records, uncertaintyNs);
+    }
+
     public static Fact createForRecord(
             Kind kind, @Nullable Sender sender, Recorded<?> record, long startNs, long endNs) {
         return new Fact(kind, sender, record.getAgent(), new TimeRange(startNs, endNs), List.of(record.id()));

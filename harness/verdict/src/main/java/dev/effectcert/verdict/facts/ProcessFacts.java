@@ -4,6 +4,7 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
+import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
@@ -24,7 +25,6 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Topology;
-import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
@@ -64,7 +64,7 @@ public final class ProcessFacts {
         }
         // An exit is recorded after it happened, and the engine may have noticed it first.
         long detectionDelayNs = plan.getStallThreshold().toNanos();
-        addHostExits(log, detectionDelayNs);
+        addHostExits(plan, log, detectionDelayNs);
         addServiceExits(plan, log, detectionDelayNs);
         addExperimentActions(log, claimShapes);
         addClockSkews(log);
@@ -202,7 +202,7 @@ public final class ProcessFacts {
         };
     }
 
-    private void addHostExits(RunLog log, long detectionDelayNs) {
+    private void addHostExits(Plan plan, RunLog log, long detectionDelayNs) {
         Map<Integer, List<Recorded<HostReady>>> readinessByHost = log.listEvents(HostReady.class).stream()
                 .collect(Collectors.groupingBy(ready -> ready.event().sender().host()));
         for (Recorded<HostExited> exit : log.listEvents(HostExited.class)) {
@@ -211,9 +211,24 @@ public final class ProcessFacts {
                     .anyMatch(known -> known.kind() == Kind.EXIT && sender.equals(known.sender()));
             if (!isFault) {
                 long endNs = findNextTimeNs(exit, readinessByHost.getOrDefault(sender.host(), List.of()).stream());
-                addFact(Fact.createDetected(Kind.EXIT, sender, exit, detectionDelayNs, endNs));
+                Fact fact = Fact.createDetected(Kind.EXIT, sender, exit, detectionDelayNs, endNs);
+                addFact(exit.event().requested() ? fact.withEarliestStart(findRequestBoundNs(exit, plan, log)) : fact);
             }
         }
+    }
+
+    /** Returns a time before the harness requested {@code exit}. It does so in a fault, or else between two experiments. */
+    private static long findRequestBoundNs(Recorded<HostExited> exit, Plan plan, RunLog log) {
+        return plan.getFaults().stream()
+                .filter(fault -> fault.kind().endsProcess())
+                .flatMap(fault -> log.findFaultEvent(fault, FaultStarted.class).stream())
+                .filter(start -> start.event().targets().contains(exit.event().sender()))
+                .mapToLong(Recorded::timeNs)
+                .min()
+                .orElseGet(() -> log.listEvents(ExperimentEnded.class, exit.getAgent()).stream()
+                        .filter(end -> end.id().compareTo(exit.id()) < 0)
+                        .mapToLong(Recorded::timeNs)
+                        .reduce(-TimeRange.INFINITY_NS, Math::max));
     }
 
     private void addServiceExits(Plan plan, RunLog log, long detectionDelayNs) {
@@ -291,13 +306,13 @@ public final class ProcessFacts {
 
     /** A skew acts before it is confirmed, and the leases that it dated outlast it, so it counts until its experiment ends. */
     private void addClockSkews(RunLog log) {
-        List<Injection> injections = List.of();
+        List<Experiment> experiments = List.of();
         for (EvidenceRecord record : log.getRecords()) {
             if (record.event() instanceof ExperimentStarted(Experiment experiment)) {
-                injections = experiment.injections();
-            } else if (record.event() instanceof PointReached point
-                    && point.injection() < injections.size()
-                    && isSkew(injections.get(point.injection()).action())) {
+                experiments = List.of(experiment);
+            } else if (record.event() instanceof BatchStarted batch) {
+                experiments = batch.experiments();
+            } else if (record.event() instanceof PointReached point && startsSkew(point, experiments)) {
                 Recorded<?> start = new Recorded<>(record.id(), record.timeNs(), point);
                 long endNs = findNextTimeNs(start, log.listEvents(ExperimentEnded.class).stream());
                 clockSkews.add(Fact.createForRecord(Kind.CLOCK_SKEW, null, start, start.timeNs(), endNs));
@@ -305,8 +320,14 @@ public final class ProcessFacts {
         }
     }
 
-    private static boolean isSkew(ActionKind action) {
-        return action.getClockMode() != ClockMode.REAL && !action.isClockJump();
+    private static boolean startsSkew(PointReached point, List<Experiment> experiments) {
+        return experiments.stream()
+                .skip(Objects.requireNonNullElse(point.batchIndex(), 0))
+                .limit(1)
+                .flatMap(experiment ->
+                        experiment.injections().stream().skip(point.injection()).limit(1))
+                .map(Injection::action)
+                .anyMatch(action -> action.getClockMode() != ClockMode.REAL && !action.isClockJump());
     }
 
     private static long findNextTimeNs(Recorded<?> exit, Stream<? extends Recorded<?>> records) {

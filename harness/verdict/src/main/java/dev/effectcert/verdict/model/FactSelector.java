@@ -280,14 +280,12 @@ final class FactSelector {
 
     /** A service may hold all of the engine's state, so beside one the loss is the failed request, and not the exit. */
     private Fact provePeerExit(Fact exit, Recorded<?> request) {
-        return history.run().manifest().services().isEmpty()
-                ? exit.withKind(Kind.PEER_EXIT)
-                : new Fact(
-                        Kind.PEER_EXIT,
-                        null,
-                        request.getAgent(),
-                        new TimeRange(request.timeNs() - timeouts.getRecordDelayNs(), request.timeNs()),
-                        exit.records());
+        if (history.run().manifest().services().isEmpty()) {
+            return exit.withKind(Kind.PEER_EXIT);
+        }
+        TimeRange failure = new TimeRange(request.timeNs() - timeouts.getRecordDelayNs(), request.timeNs());
+        return new Fact(Kind.PEER_EXIT, null, request.getAgent(), failure, exit.records())
+                .withEarliestStart(convertFact(exit, request.getAgent()).getStartNs());
     }
 
     private Fact convertFact(Fact fact, int agent) {
