@@ -33,7 +33,8 @@ class CellTraitsTest {
 
     @Test
     void shouldAllowAnOutboxTheDelayThatACellShows() {
-        step.injectFault(Fault.Kind.CRASH, A, 20, 3000)
+        step.sendNeighbor(-1, A, 0)
+                .injectFault(Fault.Kind.CRASH, A, 20, 3000)
                 .addEvent(25, new HostExited(A, 137, true))
                 .addEvent(2800, new HostStarting(RESTARTED_A))
                 .sendEffect(B, "second", 2100)

@@ -248,6 +248,7 @@ class LossSearchTest {
     })
     void shouldAllowAnOutboxTheDelayThatACellShows(long cellDelayMs, long resendMs, Reason expected) {
         StepScript script = scriptStep()
+                .sendNeighbor(-1, A, 0)
                 .injectFault(CRASH, A, 20, 3000)
                 .addEvent(25, new HostExited(A, 137, true))
                 .addEvent(2800, new HostStarting(RESTARTED_A))

@@ -202,6 +202,22 @@ class SimulatedCounterexamplesTest {
     @CsvSource({"true, EXPLAINED_REPEAT", "false, UNDETERMINED_REPEAT"})
     void shouldAssumeASlowOutboxOnlyIfTheRunShowsOne(boolean showsOutbox, Reason expected) {
         (showsOutbox ? scriptStep().showOutbox() : scriptStep())
+                .sendNeighbor(-1, A, 0)
+                .injectFault(CRASH, A, 20, 3000)
+                .addEvent(2900, new HostStarting(RESTARTED_A))
+                .sendEffect(B, "second", 2100)
+                .completeWorkflow(2200)
+                .sendEffect(RESTARTED_A, "first", 6000)
+                .assertRepeat(expected);
+    }
+
+    /** The links of these histories show no workflow ids. */
+    @ParameterizedTest
+    @CsvSource({"true, EXPLAINED_REPEAT", "false, UNDETERMINED_REPEAT"})
+    void shouldCreditAnEffectAfterCompletionOnlyToAProcessThatHadTheWorkflow(boolean sentDependency, Reason expected) {
+        scriptStep()
+                .showOutbox()
+                .sendNeighbor(-1, sentDependency ? A : B, 0)
                 .injectFault(CRASH, A, 20, 3000)
                 .addEvent(2900, new HostStarting(RESTARTED_A))
                 .sendEffect(B, "second", 2100)

@@ -144,6 +144,19 @@ class StepTriggerTest {
                 .assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
+    /** Both executions are early. The second shows early timers only if its host cannot have been displaced too. */
+    @ParameterizedTest
+    @CsvSource({"false, EXPLAINED_REPEAT", "true, UNDETERMINED_REPEAT"})
+    void shouldNotTakeASecondExecutorOfThePreviousStepForAnEarlyTimer(boolean repeatsDependency, Reason expected) {
+        StepScript script =
+                runTwice(scriptWait(WaitKind.LONG_TIMER), 3010, B, 3020).injectFault(Fault.Kind.PAUSE, A, 50, 3000);
+        if (repeatsDependency) {
+            script.sendNeighbor(-1, B, 2500);
+        }
+
+        assertThat(script.getRepeat().reason()).isEqualTo(expected);
+    }
+
     @ParameterizedTest
     @EnumSource
     void shouldNotCountTheWaitTowardTheStepTimeout(WaitKind kind) {

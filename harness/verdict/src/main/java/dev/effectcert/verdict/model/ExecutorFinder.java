@@ -89,10 +89,7 @@ final class ExecutorFinder {
             // An outbox may have held the dependency's delivery too.
             boolean mayPrecedeTriggers = !premises.needsProof() && traits.hasOutbox();
             for (Sender executor : listOtherExecutors(execution, traits)) {
-                // A process that never learned of the workflow saved none of its deliveries.
-                if (premises.needsProof()
-                        && traits.namesWorkflows()
-                        && history.claimBounds().findBoundNs(workflow, executor) == TimeRange.INFINITY_NS) {
+                if (premises.needsProof() && !canProveExecutor(executor, execution, traits)) {
                     continue;
                 }
                 candidates.add(builder.createOwnership(
@@ -175,6 +172,23 @@ final class ExecutorFinder {
                         step.findClaimStart(result.event().dispatch()).orElse(result), start));
         win.ifPresent(wins::remove);
         return win.filter(result -> clocks.isBefore(result, start));
+    }
+
+    /**
+     * A process that never learned of the workflow saved none of its deliveries. If the links show no ids, an effect after the
+     * completion needs another record that {@code executor} had the workflow.
+     */
+    private boolean canProveExecutor(Sender executor, Execution execution, EngineTraits traits) {
+        if (traits.namesWorkflows()) {
+            return history.claimBounds().findBoundNs(workflow, executor) < TimeRange.INFINITY_NS;
+        }
+        return history.log()
+                        .findCompletion(workflow)
+                        .filter(completion -> clocks.isBefore(completion, execution.start()))
+                        .isEmpty()
+                || step.getDependencyAttempts().stream()
+                        .anyMatch(attempt -> attempt.event().sender().equals(executor))
+                || (step.getStep() == workflow.firstStep() && executor.host() == workflow.host());
     }
 
     /** Without a gate entry the sender need not be the executor: it may have found the delivery in an outbox. */

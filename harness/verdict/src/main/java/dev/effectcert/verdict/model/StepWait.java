@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.model;
 
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
@@ -13,6 +14,7 @@ import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -53,7 +55,8 @@ final class StepWait {
         long firstStartNs = step.getExecutions().stream()
                 .limit(Tolerances.MAX_EXECUTIONS)
                 // A displaced owner that skips the wait does not show that the engine's timers are early.
-                .filter(execution -> certainty == Certainty.POSSIBLE || !wasHeld(execution))
+                .filter(execution ->
+                        certainty == Certainty.POSSIBLE || !(wasHeld(execution) || sharedDependency(execution)))
                 .mapToLong(execution ->
                         history.clocks().convertTime(execution.start(), agent).maxNs())
                 .reduce(TimeRange.INFINITY_NS, Math::min);
@@ -61,6 +64,17 @@ final class StepWait {
         return streamDueTimesNs(openingNs, agent)
                 .filter(dueNs -> dueNs <= firstStartNs)
                 .reduce(-TimeRange.INFINITY_NS, Math::max);
+    }
+
+    /** Of two executors of the previous step, either can have been displaced by the other's completion. */
+    private boolean sharedDependency(Execution execution) {
+        List<Sender> senders = step.getDependencyAttempts().stream()
+                .map(attempt -> attempt.event().sender())
+                .toList();
+        return senders.contains(execution.executor())
+                && senders.stream()
+                        .anyMatch(
+                                sender -> sender.host() != execution.executor().host());
     }
 
     private boolean wasHeld(Execution execution) {

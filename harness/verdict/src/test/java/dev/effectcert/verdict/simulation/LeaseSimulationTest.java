@@ -49,10 +49,10 @@ class LeaseSimulationTest {
         assertNoWrongVerdict(histories);
     }
 
-    /** The first two once failed a permitted repeat, and the third passed a displaced owner that skipped its wait. */
+    /** The first two once failed a permitted repeat. The others passed a skipped wait, twice, and a rerun after completion. */
     @Test
     void shouldGiveNoWrongVerdictOnRareSeeds() {
-        assertNoWrongVerdict(LongStream.of(18366, 86063, 93900)
+        assertNoWrongVerdict(LongStream.of(18366, 86063, 93900, 99779, 68675)
                 .mapToObj(JudgedHistory::judgeSeed)
                 .toList());
     }
