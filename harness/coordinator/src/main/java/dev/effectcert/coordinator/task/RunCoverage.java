@@ -6,13 +6,14 @@ import dev.effectcert.verdict.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * What remains of a run, and its outcome so far. A pure function of the stored records, so every coordinator derives the same.
@@ -70,9 +71,15 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
         if (abandonsCells) {
             queuedItems.removeIf(item -> !item.needsMachines());
         }
-        queuedItems.sort(Comparator.comparingInt(WorkItem::priority));
+        // The priority of a batch is too costly to compute for each comparison.
+        List<WorkItem> sortedItems = queuedItems.stream()
+                .collect(Collectors.groupingBy(WorkItem::priority, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
         // The constants are in order of precedence.
-        return new RunCoverage(queuedItems, awaitsMainWork, Collections.min(outcomes));
+        return new RunCoverage(sortedItems, awaitsMainWork, Collections.min(outcomes));
     }
 
     /**

@@ -11,7 +11,8 @@ import java.util.Map;
 /** The cell items of one run during one pass of the scheduler. */
 final class RunDemand {
     // A special cell serves few items, and each further one costs a start.
-    private static final int ITEMS_PER_SPECIAL_CELL = 8;
+    private static final int MIN_ITEMS_PER_SPECIAL_CELL = 2;
+    private static final int MAX_ITEMS_PER_SPECIAL_CELL = 8;
 
     final ScheduledRun run;
 
@@ -53,7 +54,7 @@ final class RunDemand {
     }
 
     boolean hasQueuedItem() {
-        return queuedCountsByKind.values().stream().anyMatch(count -> count > 0);
+        return sumCounts(queuedCountsByKind) > 0;
     }
 
     boolean mayNeedCell(String cellKind) {
@@ -70,6 +71,19 @@ final class RunDemand {
         return cellCount == 0
                 || (hasRoom && item.cellKind().equals(CellKind.MEMBER_FAULTS.name()))
                 || (hasRoom
-                        && cellCount * ITEMS_PER_SPECIAL_CELL < queuedCountsByKind.getOrDefault(item.cellKind(), 0));
+                        && cellCount * computeItemsPerSpecialCell()
+                                < queuedCountsByKind.getOrDefault(item.cellKind(), 0));
+    }
+
+    /** A special cell gets no more items than the mean cell still has, or it would end long after the others. */
+    private int computeItemsPerSpecialCell() {
+        return Math.clamp(
+                sumCounts(queuedCountsByKind) / Math.max(1, sumCounts(openCellCountsByKind)),
+                MIN_ITEMS_PER_SPECIAL_CELL,
+                MAX_ITEMS_PER_SPECIAL_CELL);
+    }
+
+    private static int sumCounts(Map<String, Integer> countsByKind) {
+        return countsByKind.values().stream().mapToInt(Integer::intValue).sum();
     }
 }

@@ -5,8 +5,10 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.experiment.BatchKey;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.PredictedTraces;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import java.util.ArrayList;
@@ -52,32 +54,46 @@ public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
     }
 
     public List<Job> listFollowUps(Trace trace) {
+        return listFollowUps(trace, getSettings().pairsPerFault());
+    }
+
+    private List<Job> listFollowUps(Trace trace, int pairsPerFault) {
         return createJobs(
                         selectSample(Enumerator.listRequired(run.manifest(), trace)),
-                        selectSample(Enumerator.listOptional(
-                                run.manifest(), trace, run.seed(), getSettings().pairsPerFault())))
+                        selectSample(Enumerator.listOptional(run.manifest(), trace, run.seed(), pairsPerFault)))
                 .toList();
     }
 
-    /** Divides {@link #listInitialJobs} into batches. A batch of one job runs alone. */
+    /** Divides the jobs that wait for no trace into batches. A batch of one job runs alone. */
     public List<List<Job>> planInitialBatches() {
         return run.replay() != null
                 ? List.of(listInitialJobs())
-                : createBatchPlanner().planBatches(listInitialJobs());
+                : createBatchPlanner().planBatches(listEarlyJobs());
     }
 
-    /** Divides the {@code followUps} of one trace into batches, without those that are initial jobs too. */
+    /** Divides the {@code followUps} of one trace into batches, without those that have not waited for it. */
     public List<List<Job>> planFollowUpBatches(List<Job> followUps) {
-        Set<Job> initialJobs = new HashSet<>(listInitialJobs());
+        Set<Job> earlyJobs = new HashSet<>(listEarlyJobs());
         return createBatchPlanner()
                 .planBatches(followUps.stream()
-                        .filter(job -> !initialJobs.contains(job))
+                        .filter(job -> !earlyJobs.contains(job))
                         .toList());
     }
 
     /** Divides {@code jobs}, which have run before, into as few batches as possible. */
     public List<List<Job>> regroupJobs(List<Job> jobs) {
         return createBatchPlanner().groupJobs(jobs, Set.of());
+    }
+
+    /** Adds the follow-ups that every trace will have, which use the processors meanwhile. Those that share a fault await their siblings. */
+    private List<Job> listEarlyJobs() {
+        Stream<Job> predictedJobs = run.profile().findExperiments().stream()
+                .flatMap(_ -> PredictedTraces.listTraces(run.manifest()).stream())
+                .flatMap(trace -> listFollowUps(trace, /* pairsPerFault= */ 0).stream())
+                .filter(job -> BatchKey.findKey(job.experiment()).isEmpty());
+        return Stream.concat(listInitialJobs().stream(), predictedJobs)
+                .distinct()
+                .toList();
     }
 
     private BatchPlanner createBatchPlanner() {

@@ -20,6 +20,7 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
     private static final int SPECIAL_CELL_PRIORITY = 2;
     private static final int MAX_LENGTH = 16;
     private static final int STEPS_PER_LEASE = 50;
+    private static final int LEASES_PER_DEADLINE = 6;
 
     /** A later job on its cell could restart its hosts, and it would then have to run again. */
     public boolean runsLast() {
@@ -57,10 +58,14 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
     }
 
     private static int estimateLength(Injection injection) {
+        // These keep the step from the event that would release them, so they last for all of recoveryDeadline.
+        boolean timesOut = injection.action() == ActionKind.HOLD_STEP
+                || injection.action() == ActionKind.HOLD_STEP_ON_EVERY_HOST
+                || injection.action() == ActionKind.STOP_HOST;
         return switch (injection.release()) {
-            case AT_ONCE -> 0;
-            case RECOVERY_DEADLINE, LAST_RETRY -> 6;
-            default -> injection.release().awaitsEvent() ? 2 : 1;
+            case AT_ONCE -> injection.action() == ActionKind.EXHAUST_RETRIES ? LEASES_PER_DEADLINE : 0;
+            case RECOVERY_DEADLINE, LAST_RETRY -> LEASES_PER_DEADLINE;
+            default -> !injection.release().awaitsEvent() ? 1 : timesOut ? LEASES_PER_DEADLINE : 2;
         };
     }
 }

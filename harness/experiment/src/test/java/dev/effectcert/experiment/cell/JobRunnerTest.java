@@ -261,17 +261,21 @@ class JobRunnerTest {
         runner.startCell();
         JobReport report = runner.runJob(TRACE);
 
-        assertThat(Stream.concat(report.followUps().stream(), PLANNER.planInitialBatches().stream())
-                        .flatMap(List::stream)
-                        .filter(job -> !job.traced()))
+        List<Job> recordedJobs = cell.events.stream()
+                .filter(ExperimentsPlanned.class::isInstance)
+                .map(ExperimentsPlanned.class::cast)
+                .flatMap(planned -> planned.experiments().stream()
+                        .map(experiment -> new Job(experiment, false, planned.required())))
+                .distinct()
+                .toList();
+        // The initial batches also have jobs that the other traces will record.
+        assertThat(Stream.concat(
+                        report.followUps().stream().flatMap(List::stream),
+                        PLANNER.planInitialBatches().stream()
+                                .flatMap(List::stream)
+                                .filter(recordedJobs::contains)))
                 .anyMatch(Job::required)
-                .containsExactlyInAnyOrderElementsOf(cell.events.stream()
-                        .filter(ExperimentsPlanned.class::isInstance)
-                        .map(ExperimentsPlanned.class::cast)
-                        .flatMap(planned -> planned.experiments().stream()
-                                .map(experiment -> new Job(experiment, false, planned.required())))
-                        .distinct()
-                        .toList());
+                .containsExactlyInAnyOrderElementsOf(recordedJobs);
     }
 
     @ParameterizedTest

@@ -13,6 +13,7 @@ import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.ScenarioCatalog;
 import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.nio.file.Path;
@@ -30,9 +31,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExperimentPlannerTest {
     private static final Manifest MANIFEST = Manifests.load(Path.of("../../engines/reference/engine.yaml"));
     private static final List<Point> POINTS = List.of(
+            Point.SUBMISSION,
             new Point(Point.Kind.REPLY, 0, "CLAIM ?", Point.Filter.ANY),
+            Point.atStep(Point.Kind.GATE, 0),
+            Point.atStep(Point.Kind.ATTEMPT, 0),
+            Point.atStep(Point.Kind.EFFECT, 0),
             Point.atStep(Point.Kind.GATE, 1),
-            Point.atStep(Point.Kind.EFFECT, 1));
+            Point.atStep(Point.Kind.ATTEMPT, 1),
+            Point.atStep(Point.Kind.EFFECT, 1),
+            Point.COMPLETION);
     private static final Profile THOROUGH = Profiles.load(Profiles.THOROUGH);
     private static final List<Scenario> SCENARIOS = ScenarioCatalog.listScenarios(MANIFEST, 2);
 
@@ -130,6 +137,20 @@ class ExperimentPlannerTest {
                 .containsAll(jobsByIsolation.get(false).stream()
                         .map(ExperimentPlannerTest::getLastAction)
                         .toList());
+    }
+
+    @Test
+    void shouldStartTheFollowUpsThatRunAloneAndNeedNoMessageBeforeTheirTrace() {
+        ExperimentPlanner planner = createPlanner(THOROUGH, null);
+        List<Job> earlyJobs =
+                planner.planInitialBatches().stream().flatMap(List::stream).toList();
+
+        assertThat(earlyJobs)
+                .doesNotHaveDuplicates()
+                .anyMatch(job -> job.experiment().hasPowerLoss())
+                .anyMatch(job -> job.experiment().findClockAction().isPresent())
+                .anyMatch(job -> !job.traced() && job.experiment().workflow().waitKind() == WaitKind.TICK)
+                .isSubsetOf(listAllJobs(planner));
     }
 
     @Test

@@ -195,7 +195,7 @@ public final class Enumerator {
         return experiments;
     }
 
-    private static List<Point> listGatewayPoints(WorkflowShape workflow, Kind... kinds) {
+    static List<Point> listGatewayPoints(WorkflowShape workflow, Kind... kinds) {
         return workflow.listTestedSteps().stream()
                 .flatMap(step -> Stream.of(kinds).map(kind -> Point.atStep(kind, step)))
                 .toList();

@@ -39,9 +39,14 @@ public record WorkItem(
         return machineCount > 0;
     }
 
-    /** Items with a lower value start first. */
+    /** Items with a lower value start first. A batch runs last if one of its jobs does, which a later restart would erase. */
     public int priority() {
-        return listJobs().stream().mapToInt(Job::computePriority).min().orElse(0);
+        boolean runsLast = awaitsTraces();
+        return listJobs().stream()
+                .filter(member -> !runsLast || member.runsLast())
+                .mapToInt(Job::computePriority)
+                .min()
+                .orElse(0);
     }
 
     public int experimentCount() {
