@@ -18,8 +18,7 @@ const connection = openConnection(false);
 const claimConnection = openConnection(true);
 const workerOptions = {
   connection,
-  lockDuration: 3000,
-  lockRenewTime: 500,
+  ...(process.env.DEFAULT_LOCKS === "true" ? {} : { lockDuration: 3000, lockRenewTime: 500 }),
   stalledInterval: STALLED_INTERVAL_MS,
   // By default a job fails at its second stall, and a run crashes hosts more often than that.
   maxStalledCount: 1000,

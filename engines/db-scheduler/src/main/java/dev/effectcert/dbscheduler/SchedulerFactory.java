@@ -32,7 +32,8 @@ final class SchedulerFactory {
     /** Smaller deployments poll like one of this size, because a machine runs many idle cells. */
     private static final int MIN_POLLING_HOST_COUNT = 25;
 
-    private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration HEARTBEAT_INTERVAL =
+            Duration.ofSeconds(Integer.parseInt(System.getenv().getOrDefault("HEARTBEAT_INTERVAL_SECONDS", "1")));
 
     private SchedulerFactory() {}
 

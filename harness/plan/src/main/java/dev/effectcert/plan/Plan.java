@@ -267,7 +267,11 @@ public final class Plan {
 
     /** Returns a time that outlasts both the engine's lease and its wait for an ack. */
     public Duration getOverrunTime() {
-        return Collections.max(listTimeouts(manifest.timings())).multipliedBy(3).dividedBy(2);
+        return computeOverrunTime(manifest.timings());
+    }
+
+    public static Duration computeOverrunTime(Timings timings) {
+        return Collections.max(listTimeouts(timings)).multipliedBy(3).dividedBy(2);
     }
 
     /**

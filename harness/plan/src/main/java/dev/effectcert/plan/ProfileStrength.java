@@ -26,7 +26,12 @@ public final class ProfileStrength {
             profile -> profile.windows().barrierTimeout().toMillis(),
             profile -> profile.windows().progressTimeout().toMillis(),
             profile -> -profile.windows().drainDeadline().toMillis(),
-            profile -> -profile.windows().redeliverySlack().toMillis());
+            profile -> -profile.windows().redeliverySlack().toMillis(),
+            // A shorter upper bound admits fewer engines, and tests those that it admits no differently.
+            profile -> -profile.timingBounds().takeoverTimeout().toMillis(),
+            profile -> -profile.timingBounds().recoveryDeadline().toMillis(),
+            profile -> -profile.timingBounds().ackTimeout().toMillis(),
+            profile -> -profile.timingBounds().redeliveryHorizon().toMillis());
 
     private static final List<Ratio> MINIMUM_RATIOS = List.of(
             // A workflow of one step has no dependency, and no settled step that could be replayed.
@@ -57,7 +62,7 @@ public final class ProfileStrength {
             profile -> profile.load().workflowLengths(),
             profile -> profile.load().payloadBytes(),
             profile -> profile.races().widths(),
-            Profile::timingBounds,
+            profile -> profile.timingBounds().minimum(),
             profile -> profile.findExperiments().map(Profile.Experiments::samplePercent),
             profile -> profile.findExperiments().map(Profile.Experiments::filter),
             profile -> Optional.ofNullable(profile.faults().scenarioFilter()),

@@ -39,7 +39,7 @@ windows:
   progressTimeout: 15s
 timingBounds:
   minimum: 200ms
-  takeoverTimeout: 5m
-  recoveryDeadline: 15m
+  takeoverTimeout: 6h
+  recoveryDeadline: 12h
   ackTimeout: 2m
-  redeliveryHorizon: 30m
+  redeliveryHorizon: 12h

@@ -152,9 +152,42 @@ class PlanTest {
 
     @Test
     void shouldRefuseTimingsOutsideTheProfileBounds() {
-        assertThatThrownBy(() -> Plan.create(1, Profiles.load("quick"), createManifest(Duration.ofHours(5))))
+        assertThatThrownBy(() -> Plan.create(1, Profiles.load("quick"), createManifest(Duration.ofHours(13))))
                 .isInstanceOf(InvalidInputException.class)
-                .hasMessageContaining("timings.redeliveryHorizon: must be from 0.2s to 30m, but is 5h");
+                .hasMessageContaining("timings.redeliveryHorizon: must be at most 12h, but is 13h")
+                .hasMessageContaining("configure a shorter one in the engine");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"quick, 15", "thorough, 30", "certification, 60", "certification, 240"})
+    void shouldAdmitTheDefaultLeasesOfPopularEngines(String profile, int leaseMinutes) {
+        Duration lease = Duration.ofMinutes(leaseMinutes);
+
+        Plan plan = Plan.create(1, Profiles.load(profile), createLeaseManifest(lease, List.of()));
+
+        assertThat(plan.getLiveOwnerHold()).isGreaterThan(lease);
+        assertThat(plan.getQuietWindow()).isGreaterThan(lease.multipliedBy(2));
+    }
+
+    @Test
+    void shouldRefuseSchedulesWhoseTicksWouldEndBeforeTheRecovery() {
+        Profile profile = Profiles.load("thorough");
+        List<Capability> schedules = List.of(Capability.SCHEDULES);
+
+        assertThat(Plan.create(1, profile, createLeaseManifest(Duration.ofHours(1), schedules)))
+                .isNotNull();
+        assertThatThrownBy(() -> Plan.create(1, profile, createLeaseManifest(Duration.ofHours(4), schedules)))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("timings.recoveryDeadline: must be at most 1h20m with the capability schedules")
+                .hasMessageContaining("omit that capability");
+    }
+
+    private static Manifest createLeaseManifest(Duration lease, List<Capability> capabilities) {
+        ObjectNode manifest = Json.MAPPER.valueToTree(createManifest(lease));
+        Duration deadline = lease.plusMinutes(10);
+        manifest.putPOJO("timings", new Timings(lease, deadline, Duration.ofSeconds(1), deadline, null));
+        manifest.putPOJO("capabilities", capabilities);
+        return Json.decode(Json.encode(manifest), Manifest.class);
     }
 
     @ParameterizedTest

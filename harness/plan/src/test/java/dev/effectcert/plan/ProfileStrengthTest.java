@@ -34,7 +34,8 @@ class ProfileStrengthTest {
     void shouldAcceptOnlyStricterChange(String setting) {
         boolean isStricterWhenHigher = setting.matches(
                 "/steps|.*/pairsPerFault|/load/offeredRate|.*/minimum(Proven.*|Hits)|/windows/(quietFloor|barrierTimeout|progressTimeout)");
-        boolean isStricterWhenLower = setting.matches(".*/batchSize|/windows/(redeliverySlack|drainDeadline)");
+        boolean isStricterWhenLower =
+                setting.matches(".*/batchSize|/windows/(redeliverySlack|drainDeadline)|/timingBounds/(?!minimum).*");
         assertThat(isAtLeastBaseline(setting, 1)).isEqualTo(isStricterWhenHigher);
         assertThat(isAtLeastBaseline(setting, -1)).isEqualTo(isStricterWhenLower);
     }

@@ -4,6 +4,7 @@ import dev.effectcert.coordinator.RunSizes;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.config.FieldChecks;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ public record LabSize(int shardCount, int agentCount, int laneCount, boolean isS
 
     public static final int MAX_SHARDS = 16;
     private static final int MAX_CELLS = 1000;
+    private static final Duration BUSY_CELL_OVERRUN_TIME = Duration.ofSeconds(7);
+    private static final int MAX_CELL_FACTOR = 4;
 
     /** Allows each agent one cell. */
     public LabSize(int shardCount, int agentCount, int laneCount, boolean isSmall) {
@@ -40,10 +43,12 @@ public record LabSize(int shardCount, int agentCount, int laneCount, boolean isS
         checks.requireRange("--agents", agentCount, 1, MAX_CELLS);
         int laneCount = RunSizes.chooseLaneCount(plan.getStepCount(), coreCount / agentCount);
         return new LabSize(
-                shardCount,
-                agentCount,
-                laneCount,
-                isSmall,
-                Math.max(agentCount, CellCapacity.chooseMaxCellCount(coreCount)));
+                shardCount, agentCount, laneCount, isSmall, Math.max(agentCount, chooseMaxCellCount(plan, coreCount)));
+    }
+
+    /** Under a long lease a cell works for a smaller share of its time. The agent still measures its processors and memory. */
+    private static int chooseMaxCellCount(Plan plan, int coreCount) {
+        int factor = Math.clamp(plan.getOverrunTime().dividedBy(BUSY_CELL_OVERRUN_TIME), 1, MAX_CELL_FACTOR);
+        return Math.min(MAX_CELLS, factor * CellCapacity.chooseMaxCellCount(coreCount));
     }
 }
