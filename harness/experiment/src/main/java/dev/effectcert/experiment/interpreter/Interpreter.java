@@ -64,6 +64,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private final BackgroundWorkflows background;
     private final Setup setup;
     private final WaitDriver waits;
+    private final TracedRecovery recovery;
     private final PointMatcher matcher;
     private final Stopwatch sinceProgress;
     private final Stopwatch sinceEffect;
@@ -114,6 +115,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 && experiment.injections().stream().allMatch(injection -> injection.action() == ActionKind.HOLD_STEP);
         workflow = TestedWorkflow.create(cell, times, experiment.workflow(), awaitsDispatch);
         waits = new WaitDriver(experiment.workflow().waitKind(), times, workflow, injections, cell.getRecorder());
+        recovery = new TracedRecovery(experiment);
         setup = new Setup(experiment, isTraced, times, background, cell.getHostCount());
         matcher = new PointMatcher(workflow.getDeclaration().id());
         sinceProgress = new Stopwatch(cell.getRecorder());
@@ -266,6 +268,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         entryAges.putIfAbsent(gate.step(), gate.age());
         setup.observeGate(gate);
         injections.findParticipant().ifPresent(participant -> participant.observeGate(gate));
+        recovery.observeGate(gate);
         matcher.observeGate(sender.host(), workflow.getEffectCount());
         injections.streamStarted().forEach(injection -> injection.observeGate(gate));
         passGate(gate);
@@ -408,7 +411,9 @@ final class Interpreter implements CellListener, MessageInterceptor {
         boolean awaitsHeartbeat = injections
                 .findNextPoint()
                 .map(point -> needsTracedHold(point, gate))
-                .orElse(isTraced && waits.needsTracedHeartbeats(gate.step()));
+                .orElse(isTraced
+                        && waits.needsTracedHeartbeats(gate.step())
+                        && !recovery.hasEndedBefore(gate, workflow.getEffectCount()));
         Stopwatch entryAge = entryAges.get(gate.step());
         Duration hold =
                 tracesBranches && gate.step() == SECOND_BRANCH ? times.getSecondBranchHold() : times.getHeartbeatTime();
