@@ -100,6 +100,10 @@ class LabApiTest {
         LabFixture.waitUntil(
                 "healthy nodes", () -> client.getLab().nodes().stream().allMatch(NodeStatus::healthy));
         assertRefusal(422, "do not fit", () -> client.submitRun(createRequest(build, "certification", "a")));
+        assertRefusal(422, "timings.ackTimeout", () -> client.estimateRun(createRequest(slow, "quick", "a")));
+        assertThat(client.estimateRun(createRequest(build, "thorough", "a")).duration())
+                .isGreaterThan(
+                        client.estimateRun(createRequest(build, "quick", "a")).duration());
     }
 
     private static void checkCompressedRequest(LabFixture lab) {

@@ -140,7 +140,7 @@ class LabPageTest {
     /** An earlier run has finished, and another is running. */
     private static void checkEstimates(Browser browser, LabFixture lab, String queuedId) throws Exception {
         browser.clickElement("//a[@id='home']");
-        browser.awaitText("#running td:has(progress[value])", " left");
+        browser.awaitText("#running td:has(progress[value])", " left", " experiments, ", " tasks started");
         browser.awaitText("#queue", queuedId, "Expected start");
         checkNarrowWindow(browser, "#running progress, #queue time");
         lab.client.cancelRun(queuedId);

@@ -1,6 +1,7 @@
 package dev.effectcert.cli;
 
 import dev.effectcert.cli.local.SharedNetwork;
+import dev.effectcert.cli.terminal.EstimateText;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.experiment.check.ContractCheck;
 import dev.effectcert.experiment.check.PartResult;
@@ -8,11 +9,14 @@ import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.BuildScanner;
 import dev.effectcert.lab.archive.UploadPolicy;
 import dev.effectcert.lab.archive.ZipWriter;
+import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import dev.effectcert.report.text.RunCommands;
+import dev.effectcert.supervisor.Machine;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.supervisor.sandbox.IsolationConfig;
@@ -40,6 +44,7 @@ import picocli.CommandLine.Parameters;
         })
 final class CheckCommand implements Callable<Integer> {
     private static final int STATE_WIDTH = 9;
+    private static final String ADVISED_PROFILE = "thorough";
     private static final String SANDBOX_NOTE = """
 
             The engine ran in a lab's sandbox: with only the manifest's files and the system's programs, not as root, and with
@@ -67,6 +72,9 @@ final class CheckCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Path manifestFile = EngineLocator.locateManifest(engine);
         Manifest manifest = Manifests.load(manifestFile);
+        int coreCount = Machine.CURRENT.getCoreCount();
+        // The check itself waits for several leases, so this comes first.
+        System.out.print(EstimateText.formatAdvice(manifest, Profiles.load(ADVISED_PROFILE), coreCount));
         Path root = Files.createTempDirectory("effectcert-check-");
         RunDirectory directory = new RunDirectory(root);
         boolean hasFailed = false;
@@ -92,6 +100,11 @@ final class CheckCommand implements Callable<Integer> {
             if (!hasFailed) {
                 directory.close();
             }
+        }
+        if (!hasFailed) {
+            List<Profile> profiles =
+                    Profiles.BUILT_IN_NAMES.stream().map(Profiles::load).toList();
+            System.out.print("\n" + EstimateText.formatEstimates(manifest, profiles, coreCount));
         }
         System.out.println(
                 hasFailed

@@ -2,6 +2,9 @@ package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.task.TaskStatus;
+import dev.effectcert.coordinator.estimate.RemainingTimeEstimator;
+import dev.effectcert.coordinator.estimate.RemainingTimeEstimator.RunState;
+import dev.effectcert.coordinator.estimate.RunModel;
 import dev.effectcert.coordinator.task.ItemCounts;
 import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.coordinator.task.TaskRecord;
@@ -18,13 +21,15 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sums up a run's tasks for a listener. Confined to the run's thread. */
 final class ProgressReporter {
     private final Plan plan;
     private final Consumer<RunProgress> listener;
-    private final RemainingTimeEstimator estimator;
+    private final Supplier<RunModel> modelFactory;
+    private @Nullable RemainingTimeEstimator estimator;
     private Progress.Counts mainCounts = RunProgress.STARTING.counts();
     private Progress.Counts totals = RunProgress.STARTING.counts();
     private @Nullable Finding violation;
@@ -32,14 +37,15 @@ final class ProgressReporter {
     private int nextPhaseIndex;
     private boolean isPublished;
 
-    ProgressReporter(Plan plan, Consumer<RunProgress> listener) {
+    /** {@code modelFactory} enumerates experiments, so it is called only once the tasks have been submitted. */
+    ProgressReporter(Plan plan, Supplier<RunModel> modelFactory, Consumer<RunProgress> listener) {
         this.plan = plan;
         this.listener = listener;
         stepCountBeforeLoad = plan.getWorkflows().stream()
                 .takeWhile(workflow -> workflow.purpose() != PlannedWorkflow.Purpose.LOAD)
                 .mapToInt(PlannedWorkflow::stepCount)
                 .sum();
-        estimator = new RemainingTimeEstimator(plan.getStepCount(), plan.getTotalQuiet());
+        this.modelFactory = modelFactory;
     }
 
     void reportTasks(
@@ -70,9 +76,10 @@ final class ProgressReporter {
             reportSkippedPhases(phase);
         }
         Duration quietRemaining = phase == Phase.QUIET ? computeRemainingQuiet(leased, statuses) : null;
-        Duration remaining = estimator
-                .estimateRemainingTime(phase, totals, System.nanoTime())
-                .orElse(quietRemaining);
+        Duration remaining = run.skipsWork()
+                ? quietRemaining
+                : estimateRemainingTime(
+                        new RunState(phase, totals.effects(), items.queuedItems(), tasks, quietRemaining));
         listener.accept(new RunProgress(
                 selectStage(run, phase, items, leased, mainStatuses),
                 totals,
@@ -92,6 +99,13 @@ final class ProgressReporter {
     void reportPublished(Outcome outcome) {
         isPublished = true;
         listener.accept(RunProgress.createPublished(totals, outcome));
+    }
+
+    private Duration estimateRemainingTime(RunState state) {
+        if (estimator == null) {
+            estimator = new RemainingTimeEstimator(modelFactory.get());
+        }
+        return estimator.estimateRemainingTime(state, System.nanoTime());
     }
 
     /** A phase can end between two polls or two coordinators, and a log should still show each. */

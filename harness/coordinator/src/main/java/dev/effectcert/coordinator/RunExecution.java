@@ -2,6 +2,7 @@ package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.coordinator.CrashCounter.Task;
+import dev.effectcert.coordinator.estimate.RunModel;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
@@ -79,7 +80,7 @@ public final class RunExecution implements AutoCloseable {
                 placement.shards().stream().flatMap(List::stream).toList();
         witness = new WitnessClient(context.vertx(), context.credentials(), new WitnessTopology(witnesses));
         judge = new RunJudge(witness, run, plan, outputDirectory, context.outageTimeout());
-        reporter = new ProgressReporter(plan, listener);
+        reporter = new ProgressReporter(plan, () -> new RunModel(run, plan, files.countCores()), listener);
         tasks = new RunTasks(coordinator, registration, plan, files, judge, reporter);
     }
 

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
+import dev.effectcert.supervisor.Machine;
 import dev.effectcert.transport.Address;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
@@ -32,6 +33,11 @@ public interface RunFiles {
 
     /** Returns the team with whose other runs this one shares its part of the agents. */
     String getTeam();
+
+    /** Counts the cores of all agents, from which the first estimate of the run's duration follows. */
+    default int countCores() {
+        return Machine.CURRENT.getCoreCount();
+    }
 
     /** Called before an execution starts any task, once the registry has scheduled the run. */
     default void recordStart(int executionIndex) throws IOException {}

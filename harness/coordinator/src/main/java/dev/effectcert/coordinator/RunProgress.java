@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param stage the lower-case name of an agent phase, or {@code aborting}, {@code judging}, {@code publishing}
  *     or {@code reporting}
  * @param quietRemaining null outside the quiet phase
- * @param remaining the expected time until the verdict, with the quiet window; null until a rate has been measured
+ * @param remaining the expected time until the verdict, with the quiet window; null before the first poll and after the last seal
  * @param provisionalViolation the first violation in the evidence so far; only the verdict is final
  * @param outcome that of the published verdict, while the reports are written and the logs collected
  */

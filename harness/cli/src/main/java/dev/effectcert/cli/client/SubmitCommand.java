@@ -4,14 +4,18 @@ import dev.effectcert.cli.EngineLocator;
 import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.OutputDirectories;
 import dev.effectcert.cli.ProfileOption;
+import dev.effectcert.cli.terminal.EstimateText;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.BuildArchive;
 import dev.effectcert.lab.client.LabClient;
+import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.config.YamlFiles;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +30,8 @@ import picocli.CommandLine.Option;
         description =
                 "Uploads a build to a lab, queues a run of it, and prints the run's id. With --wait, the exit code is that of run.")
 public final class SubmitCommand extends ClientCommand {
+    private static final int ESTIMATED_CORE_COUNT = 32;
+
     @Option(
             names = "--engine",
             required = true,
@@ -63,7 +69,10 @@ public final class SubmitCommand extends ClientCommand {
     @Nullable
     Path outputDirectory;
 
-    @Option(names = "--dry-run", description = "Lists every path that would be uploaded, and contacts no lab.")
+    @Option(
+            names = "--dry-run",
+            description =
+                    "Lists every path that would be uploaded, estimates the run on 32 cores, and contacts no lab.")
     boolean isDryRun;
 
     @Override
@@ -71,11 +80,23 @@ public final class SubmitCommand extends ClientCommand {
         if (!isDryRun) {
             return super.call();
         }
-        for (String build : upgradeFrom == null ? List.of(engine) : List.of(engine, upgradeFrom)) {
-            System.out.print(
-                    BuildArchive.readSubmission(EngineLocator.locateManifest(build), BuildText::formatListing));
+        Manifest manifest = listBuild(engine);
+        if (upgradeFrom != null) {
+            var _ = listBuild(upgradeFrom);
         }
+        Profile profile = Profiles.load(profileOption.getProfile());
+        // Standard output stays a plain list of paths.
+        System.err.print(EstimateText.formatEstimates(manifest, List.of(profile), ESTIMATED_CORE_COUNT)
+                + EstimateText.formatAdvice(manifest, profile, ESTIMATED_CORE_COUNT));
         return ExitCodes.PASS;
+    }
+
+    /** Prints the paths of {@code build}, and returns its manifest. */
+    private static Manifest listBuild(String build) throws IOException, InterruptedException {
+        return BuildArchive.readSubmission(EngineLocator.locateManifest(build), contents -> {
+            System.out.print(BuildText.formatListing(contents));
+            return Manifests.load(contents.manifestFile());
+        });
     }
 
     @Override

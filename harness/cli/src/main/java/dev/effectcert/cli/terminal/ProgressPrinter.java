@@ -111,12 +111,7 @@ public final class ProgressPrinter implements Consumer<RunProgress>, AutoCloseab
 
     private static String formatRemainingTime(RunProgress progress) {
         Duration remaining = progress.remaining();
-        return remaining == null
-                ? ""
-                : "  %s%s left"
-                        .formatted(
-                                progress.quietRemaining() == null ? "about " : "",
-                                TerminalText.formatRemainingTime(remaining));
+        return remaining == null ? "" : "  about " + TerminalText.formatRemainingTime(remaining) + " left";
     }
 
     private String formatLine(RunProgress progress, long nowNs) {

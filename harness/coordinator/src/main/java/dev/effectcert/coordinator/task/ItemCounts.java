@@ -13,11 +13,13 @@ import java.util.stream.Collectors;
  *
  * @param hasMainWork whether the main work is queued or running
  * @param hasCellWork whether any other item is
+ * @param queuedItems by priority
  */
-public record ItemCounts(boolean hasMainWork, boolean hasCellWork, Progress.ExperimentCounts experiments) {
+public record ItemCounts(
+        boolean hasMainWork, boolean hasCellWork, List<WorkItem> queuedItems, Progress.ExperimentCounts experiments) {
     public static ItemCounts countItems(ScheduledRun run, List<TaskRecord> tasks) {
-        Set<WorkItem> openItems =
-                new HashSet<>(RunCoverage.computeCoverage(run, tasks).queuedItems());
+        List<WorkItem> queuedItems = RunCoverage.computeCoverage(run, tasks).queuedItems();
+        Set<WorkItem> openItems = new HashSet<>(queuedItems);
         Set<WorkItem> attemptedItems = new HashSet<>();
         int retryCount = 0;
         for (TaskRecord task : tasks) {
@@ -37,6 +39,7 @@ public record ItemCounts(boolean hasMainWork, boolean hasCellWork, Progress.Expe
         return new ItemCounts(
                 openItems.stream().anyMatch(WorkItem::needsMachines),
                 openItems.stream().anyMatch(item -> !item.needsMachines()),
+                queuedItems,
                 new Progress.ExperimentCounts(
                         (int) attemptedItems.stream().filter(WorkItem::isTrace).count(),
                         finishedJobs.size(),

@@ -1,5 +1,6 @@
 package dev.effectcert.lab.client;
 
+import dev.effectcert.coordinator.estimate.RunEstimate;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.BuildHistory;
 import dev.effectcert.lab.api.ClientConfig;
@@ -101,6 +102,10 @@ public final class LabClient implements AutoCloseable {
     public RunStatus submitRun(RunRequest request) throws IOException, InterruptedException {
         Objects.requireNonNull(request.idempotencyKey(), "idempotencyKey");
         return callApi("POST", "/runs", BodyPublishers.ofByteArray(Json.encode(request)), RunStatus.class);
+    }
+
+    public RunEstimate estimateRun(RunRequest request) throws IOException, InterruptedException {
+        return callApi("POST", "/runs/estimate", BodyPublishers.ofByteArray(Json.encode(request)), RunEstimate.class);
     }
 
     public RunStatus getRun(String runId) throws IOException, InterruptedException {

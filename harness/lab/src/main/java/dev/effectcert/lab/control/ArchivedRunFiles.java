@@ -87,6 +87,11 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
+    public int countCores() {
+        return lab.nodes().getMaximumPool().countCores();
+    }
+
+    @Override
     public Optional<String> installBuild(Address agent) {
         if (lab.nodes().hasHungDisk(agent)) {
             throw new HttpStatusException(500, "cannot install build " + build.buildDigest() + ": its disk hangs");

@@ -1,6 +1,8 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.RunIds;
+import dev.effectcert.coordinator.estimate.RunEstimate;
+import dev.effectcert.coordinator.estimate.RunModel;
 import dev.effectcert.evidence.PreviousBuild;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.RunRequest;
@@ -72,13 +74,19 @@ public final class SubmissionService {
         return lab.builds().queueRun(spec).getId();
     }
 
+    /** Estimates the run of {@code request} on the idle lab, and queues nothing. */
+    public synchronized RunEstimate estimateRun(String team, RunRequest request) {
+        Build build = getBuild(team, "buildId", Objects.requireNonNullElse(request.buildId(), ""));
+        return RunModel.estimateRun(
+                build.manifest(),
+                loadFittingProfile(request),
+                lab.nodes().getMaximumPool().countCores());
+    }
+
     private RunSpec createSpec(String team, RunRequest request, String requestDigest) {
         String buildId = Objects.requireNonNullElse(request.buildId(), "");
         Build build = getBuild(team, "buildId", buildId);
-        Profile profile = loadProfile(request);
-        Optional<String> shortage =
-                HeapEstimate.describeShortage(profile, Runtime.getRuntime().maxMemory());
-        checks.require(shortage.isEmpty(), "profile", shortage.orElse(""));
+        Profile profile = loadFittingProfile(request);
         long seed = Objects.requireNonNullElseGet(
                 request.seed(), () -> ThreadLocalRandom.current().nextLong(Integer.MAX_VALUE));
         Manifest manifest = build.manifest();
@@ -129,6 +137,14 @@ public final class SubmissionService {
         Build previous = getBuild(team, "upgradeFromBuildId", request.upgradeFromBuildId());
         PreviousBuild.checkCompatibility(previous.manifest(), manifest);
         return previous.archiveDigest();
+    }
+
+    private Profile loadFittingProfile(RunRequest request) {
+        Profile profile = loadProfile(request);
+        Optional<String> shortage =
+                HeapEstimate.describeShortage(profile, Runtime.getRuntime().maxMemory());
+        checks.require(shortage.isEmpty(), "profile", shortage.orElse(""));
+        return profile;
     }
 
     private Profile loadProfile(RunRequest request) {

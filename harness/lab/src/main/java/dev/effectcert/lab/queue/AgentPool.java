@@ -33,6 +33,11 @@ public record AgentPool(List<Agent> agents) {
                 .map(selected -> allocateOn(selected, spec));
     }
 
+    /** Is at least 1, since an estimate also needs a machine while no agent is healthy. */
+    public int countCores() {
+        return Math.max(1, agents.stream().mapToInt(Agent::coreCount).sum());
+    }
+
     public boolean fitsWhenIdle(RunSpec spec) {
         return withAllocations(List.of()).allocateRun(spec).isPresent();
     }

@@ -55,13 +55,9 @@ public final class QueueForecast {
     public void addRunningRun(RunRecord run, RunProgress progress) {
         Allocation allocation = Objects.requireNonNull(run.allocation());
         Instant start = allocation.startedAt();
-        Optional<Instant> typicalEnd = findDuration(run.spec()).map(start::plus);
         Optional<Instant> end = findRemainingTime(progress)
                 .map(now::plus)
-                // During the load, a run's own estimate leaves out its experiments.
-                .map(ownEnd ->
-                        progress.stage().equals("load") ? selectLater(ownEnd, typicalEnd.orElse(ownEnd)) : ownEnd)
-                .or(() -> typicalEnd);
+                .or(() -> findDuration(run.spec()).map(start::plus));
         end.map(time -> Duration.between(start, time)).ifPresent(duration -> {
             durationsByEngine.putIfAbsent(new EngineKey(run.spec()), duration);
             durationsByProfile.putIfAbsent(run.spec().profileDigest(), duration);

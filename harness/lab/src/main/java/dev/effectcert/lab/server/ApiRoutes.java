@@ -72,6 +72,10 @@ final class ApiRoutes {
                 call -> call.getRuns()
                         .listBuilds(Objects.requireNonNullElse(call.http().getQueryParameter("search"), "")));
         server.addJsonRoute(HttpMethod.POST, "/runs", ApiRoutes::submitRun);
+        server.addJsonRoute(
+                HttpMethod.POST,
+                "/runs/estimate",
+                call -> call.lab().getSubmissionService().estimateRun(call.team(), receiveRunRequest(call)));
         server.addJsonRoute(HttpMethod.GET, "/runs", call -> call.getRuns().listRuns(parseQuery(call.http())));
         server.addJsonRoute(
                 HttpMethod.GET, "/runs/:runId", call -> call.getRuns().getStatus(call.getRunId()));
@@ -104,10 +108,12 @@ final class ApiRoutes {
     }
 
     private static RunStatus submitRun(ApiCall call) {
-        RunRequest request =
-                YamlFiles.bindTree("request", receiveObject(call.http()).removeNulls(), RunRequest.class);
-        String runId = call.lab().getSubmissionService().submitRun(call.team(), request);
+        String runId = call.lab().getSubmissionService().submitRun(call.team(), receiveRunRequest(call));
         return call.lab().acknowledgeChange(call.getRuns().getStatus(runId));
+    }
+
+    private static RunRequest receiveRunRequest(ApiCall call) {
+        return YamlFiles.bindTree("request", receiveObject(call.http()).removeNulls(), RunRequest.class);
     }
 
     private static ObjectNode receiveObject(HttpCall http) {

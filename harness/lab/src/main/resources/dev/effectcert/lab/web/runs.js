@@ -99,6 +99,7 @@ export function createProgress({ progress, submission, problem, cancelRequested,
           `${progress.counts.effects.toLocaleString()} of ${submission.steps.toLocaleString()} effects, ` +
           `${progress.counts.provenRaces} proven races, ${progress.counts.landedFaults} faults landed`,
       ),
+      progress.counts.experiments && createElement("small", describeExperiments(progress.counts.experiments)),
       progress.provisionalViolation &&
         createElement("p", `Provisional violation: ${progress.provisionalViolation.message}`, {
           className: "notice fail",
@@ -108,6 +109,12 @@ export function createProgress({ progress, submission, problem, cancelRequested,
     cancelRequested && createElement("small", "Cancellation was requested."),
     problem && createElement("p", problem, { className: "notice blocked" }),
   ];
+}
+
+/** @param {ExperimentCounts} counts */
+function describeExperiments({ finished, planned, cells }) {
+  // Each cell is a task, and so is the main deployment.
+  return `${finished.toLocaleString()} of ${planned.toLocaleString()} experiments, ${(cells + 1).toLocaleString()} tasks started`;
 }
 
 /**

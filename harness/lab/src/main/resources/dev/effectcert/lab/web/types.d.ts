@@ -32,9 +32,14 @@ interface Submission {
 }
 interface RunProgress {
   stage: string;
-  counts: { readyHosts: number; effects: number; provenRaces: number; landedFaults: number };
+  counts: { readyHosts: number; effects: number; provenRaces: number; landedFaults: number; experiments?: ExperimentCounts };
   provisionalViolation?: { message: string };
   outcome?: Outcome;
+}
+interface ExperimentCounts {
+  finished: number;
+  planned: number;
+  cells: number;
 }
 interface Completion {
   finishedAt: string;

@@ -41,12 +41,12 @@ class QueueForecastTest {
     }
 
     @Test
-    void shouldTakeAnEstimateDuringTheLoadOnlyAsALowerBound() {
+    void shouldPreferTheEstimateOfARunToTheDurationOfAnEarlierOne() {
         addFinishedRun("a1", 500, null);
         forecast.addRunningRun(createStartedRun("a2"), createProgress("load", "remaining", 10));
         forecast.addRunningRun(createStartedRun("a3"), createProgress("load", "remaining", 600));
 
-        assertThat(predictSeconds(2, "a4", "a5")).containsExactly(500L, 700L);
+        assertThat(predictSeconds(2, "a4", "a5")).containsExactly(110L, 610L);
     }
 
     @Test

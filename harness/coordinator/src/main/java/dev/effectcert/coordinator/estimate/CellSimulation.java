@@ -1,0 +1,116 @@
+package dev.effectcert.coordinator.estimate;
+
+import dev.effectcert.agent.api.task.WorkItem;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+
+/** Gives items to cells in the scheduler's order, to find when the last cell begins its quiet window. Times are seconds from now. */
+final class CellSimulation {
+    private record Cell(double freeTime, double restagingSeconds) {}
+
+    /** {@code roundCount} rounds of an item. A cell runs the first, and passes the others on. */
+    private record Work(WorkItem item, int roundCount, double readyTime) {}
+
+    private final RunModel model;
+    private final ToDoubleFunction<WorkItem> durationRatios;
+    private final Queue<Cell> cells = new PriorityQueue<>(Comparator.comparingDouble(Cell::freeTime));
+    private final Queue<Work> futureWork = new PriorityQueue<>(Comparator.comparingDouble(Work::readyTime));
+    private final Queue<Work> readyWork =
+            new PriorityQueue<>(Comparator.comparingInt(work -> getPriority(work.item())));
+    private final Set<String> followUpIds = new HashSet<>();
+    private double tracesEndTime;
+    private double endTime;
+
+    /** {@code durationRatios} gives the ratio of an item's expected duration to its planned one. */
+    CellSimulation(RunModel model, ToDoubleFunction<WorkItem> durationRatios) {
+        this.model = model;
+        this.durationRatios = durationRatios;
+    }
+
+    /** Adds a cell whose {@code item} has {@code restSeconds} of work left, and which can take another from {@code freeTime} on. */
+    void addWorkingCell(WorkItem item, double restSeconds, double freeTime, double restagingSeconds) {
+        int laterRoundCount =
+                Math.min(PlannedDurations.countRounds(item) - 1, (int) (restSeconds / estimateRound(item)));
+        double itemEndTime = restSeconds - laterRoundCount * estimateRound(item);
+        addFollowUps(item, laterRoundCount, itemEndTime);
+        cells.add(new Cell(Math.max(itemEndTime, freeTime), restagingSeconds));
+        endTime = Math.max(endTime, itemEndTime + restagingSeconds);
+    }
+
+    /** Adds a cell that has yet to start. */
+    void addFreeCell(double freeTime) {
+        cells.add(new Cell(freeTime, 0));
+    }
+
+    int countCells() {
+        return cells.size();
+    }
+
+    /** Runs {@code queuedItems} and the experiments of every trace. No experiment begins before {@code experimentStartTime}. */
+    double simulateItems(List<WorkItem> queuedItems, double experimentStartTime) {
+        for (WorkItem item : queuedItems) {
+            if (item.isTrace()) {
+                runRound(new Work(item, 1, 0), 0);
+            } else {
+                addItem(item, 0);
+            }
+        }
+        double time = experimentStartTime;
+        while (!readyWork.isEmpty() || !futureWork.isEmpty()) {
+            time = Math.max(time, cells.element().freeTime());
+            if (readyWork.isEmpty()) {
+                time = Math.max(time, futureWork.element().readyTime());
+            }
+            while (!futureWork.isEmpty() && futureWork.element().readyTime() <= time) {
+                readyWork.add(futureWork.remove());
+            }
+            Work work = readyWork.remove();
+            if (time < tracesEndTime && work.item().awaitsTraces()) {
+                futureWork.add(new Work(work.item(), work.roundCount(), tracesEndTime));
+            } else {
+                runRound(work, time);
+            }
+        }
+        return endTime;
+    }
+
+    private void addItem(WorkItem item, double readyTime) {
+        futureWork.add(new Work(item, PlannedDurations.countRounds(item), readyTime));
+    }
+
+    private void addFollowUps(WorkItem item, int laterRoundCount, double itemEndTime) {
+        for (int round = 0; round < laterRoundCount; round++) {
+            futureWork.add(new Work(item, 1, itemEndTime));
+        }
+        if (item.isTrace()) {
+            tracesEndTime = Math.max(tracesEndTime, itemEndTime);
+            model.listTypicalFollowUps(item).stream()
+                    .filter(followUp -> followUpIds.add(followUp.id()))
+                    .forEach(followUp -> addItem(followUp, itemEndTime));
+        }
+    }
+
+    private void runRound(Work work, double time) {
+        Cell cell = cells.remove();
+        double seconds = estimateRound(work.item());
+        Cell next = new Cell(
+                Math.max(cell.freeTime(), time) + seconds,
+                cell.restagingSeconds() + (model.getDurations().isRestaged(work.item()) ? seconds : 0));
+        cells.add(next);
+        endTime = Math.max(endTime, next.freeTime() + next.restagingSeconds());
+        addFollowUps(work.item(), work.roundCount() - 1, next.freeTime());
+    }
+
+    private double estimateRound(WorkItem item) {
+        return durationRatios.applyAsDouble(item) * model.getDurations().estimateRound(item);
+    }
+
+    private int getPriority(WorkItem item) {
+        return model.getDurations().getPriority(item);
+    }
+}
