@@ -1,11 +1,13 @@
 package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -18,16 +20,24 @@ final class ResourceMonitor {
     /** One more than the traversals of directories and threads, so that they never delay the measurement of memory. */
     private static final int THREAD_COUNT = 4;
 
+    // At their shortest intervals, the gauges of a store with 2,500 processes took most of a core from it.
+    private static final int DELAY_PER_CPU_TIME = 20;
+    private static final int MAX_INTERVALS_PER_DELAY = 4;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final ProcessUsage processes;
     private final List<Gauge> gauges;
     private final Map<String, Long> usagesByLimit = new ConcurrentHashMap<>();
-    private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
-            THREAD_COUNT, Thread.ofPlatform().daemon().name("resource-monitor").factory());
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            THREAD_COUNT,
+            Thread.ofPlatform().daemon().name("resource-monitor").factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     private record Gauge(String limitName, int limit, int intervalMs, LongSupplier usage) {}
 
     ResourceMonitor(ResourceLimits limits, SandboxPaths paths, ProcessUsage processes) {
         this.processes = processes;
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         gauges = List.of(
                 new Gauge(
                         "memoryMib",
@@ -55,11 +65,7 @@ final class ResourceMonitor {
             Consumer<RuntimeException> failureHandler,
             Runnable measurementListener) {
         for (Gauge gauge : gauges) {
-            var _ = executor.scheduleWithFixedDelay(
-                    () -> checkGauge(gauge, limitHandler, failureHandler, measurementListener),
-                    gauge.intervalMs(),
-                    gauge.intervalMs(),
-                    TimeUnit.MILLISECONDS);
+            scheduleCheck(gauge, 0, () -> checkGauge(gauge, limitHandler, failureHandler, measurementListener));
         }
     }
 
@@ -93,6 +99,21 @@ final class ResourceMonitor {
 
     long getDataMib() {
         return getUsage("dataMib");
+    }
+
+    private void scheduleCheck(Gauge gauge, long lastCpuTimeNs, Runnable check) {
+        long delayMs = Math.clamp(
+                TimeUnit.NANOSECONDS.toMillis(lastCpuTimeNs * DELAY_PER_CPU_TIME),
+                gauge.intervalMs(),
+                gauge.intervalMs() * MAX_INTERVALS_PER_DELAY);
+        var _ = executor.schedule(
+                () -> {
+                    long startNs = THREADS.getCurrentThreadCpuTime();
+                    check.run();
+                    scheduleCheck(gauge, THREADS.getCurrentThreadCpuTime() - startNs, check);
+                },
+                delayMs,
+                TimeUnit.MILLISECONDS);
     }
 
     private long getUsage(String limitName) {
