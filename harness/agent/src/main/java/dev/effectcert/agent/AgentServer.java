@@ -80,7 +80,12 @@ public final class AgentServer implements AutoCloseable {
                 Machine.CURRENT,
                 dataDirectory.toFile()::getUsableSpace);
         services = new AgentServices(
-                isolation, credentials, new JsonClient(vertx, credentials), new TunnelServer(server), capacity);
+                isolation,
+                credentials,
+                new JsonClient(vertx, credentials),
+                new TunnelServer(server),
+                new LoadServer(server),
+                capacity);
         runner = new TaskRunner(new SecureRandom().nextLong(), this::measureCapacity, this::launchTask);
         addRoutes();
     }

@@ -8,4 +8,9 @@ import dev.effectcert.transport.JsonClient;
 
 /** What all tasks of an agent share. */
 record AgentServices(
-        Isolation isolation, Credentials credentials, JsonClient client, TunnelServer tunnels, CellCapacity capacity) {}
+        Isolation isolation,
+        Credentials credentials,
+        JsonClient client,
+        TunnelServer tunnels,
+        LoadServer loads,
+        CellCapacity capacity) {}

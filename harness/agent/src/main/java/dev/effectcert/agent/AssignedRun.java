@@ -2,6 +2,7 @@ package dev.effectcert.agent;
 
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.agent.api.task.TaskOrder;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.experiment.cell.CellLosses;
@@ -76,7 +77,10 @@ final class AssignedRun implements AutoCloseable {
         return new RunShare(
                 assignment
                         .run()
-                        .describeTask(order.id().number(), order.members().size(), hasMainWork(order)),
+                        .describeTask(
+                                new RunDescription.Task(
+                                        order.id().number(), hasMainWork(order), order.hasServiceAgent()),
+                                order.members().size()),
                 order.memberIndex(),
                 build.directory(),
                 stepTokens,
@@ -133,8 +137,9 @@ final class AssignedRun implements AutoCloseable {
 
     private TaskSession openMainSession(TaskOrder order, Deque<Runnable> cleanups) {
         RunShare share = describeShare(order);
+        // The limits grow with the hosts, and services that have no hosts beside them serve all.
         int hostCount = plan.getGroups().stream()
-                .filter(group -> share.ownsGroup(group.index()))
+                .filter(group -> share.ownsGroup(group.index()) || (order.hasServiceAgent() && share.runsServices()))
                 .mapToInt(HostGroup::hostCount)
                 .sum();
         Workspace workspace = openWorkspace(directories.claimMainTask(order.id().number()), hostCount);

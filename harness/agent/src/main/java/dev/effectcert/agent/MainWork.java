@@ -4,12 +4,17 @@ import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.experiment.fault.FaultLog;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
+import dev.effectcert.experiment.run.RunShare;
+import dev.effectcert.experiment.workload.LoadService;
+import dev.effectcert.experiment.workload.LocalLoadService;
+import dev.effectcert.experiment.workload.RunComponents;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.TunnelServer;
 import dev.effectcert.supervisor.engine.PowerLossProbe;
@@ -24,6 +29,7 @@ final class MainWork implements TaskWork {
     private final RunContext context;
     private final Workspace workspace;
     private final TunnelServer tunnels;
+    private final LoadServer loads;
     private final CellCapacity.MainTask usage;
     private final Deployment deployment;
     private final LinkProxy proxy;
@@ -36,10 +42,17 @@ final class MainWork implements TaskWork {
         this.context = context;
         this.workspace = workspace;
         tunnels = agent.tunnels();
+        loads = agent.loads();
         deployment = context.createMainDeployment(workspace.getDirectory(), workspace.getSandbox());
         proxy = context.openProxy(deployment, agent.client(), outageTimeout);
         faultLog = new FaultLog(context.gateway().getRecorder(), context.listOwnFaults());
-        runner = new PhaseRunner(context, deployment, proxy, faultLog, hooks);
+        runner = new PhaseRunner(
+                context,
+                deployment,
+                proxy,
+                faultLog,
+                hooks,
+                components -> openLoadService(components, agent, outageTimeout));
         tunnels.register(proxy);
         usage = agent.capacity().addMainTask();
         usage.setLoad(context.listOwnHosts().size(), runner::isStartingWorkflows);
@@ -119,9 +132,24 @@ final class MainWork implements TaskWork {
     public void close() {
         usage.close();
         tunnels.unregister(context.share().run().runId());
+        loads.removeService(context.share().run().runId());
         try (proxy) {
             deployment.close();
         }
+    }
+
+    private static LoadService openLoadService(RunComponents components, AgentServices agent, Duration outageTimeout) {
+        RunShare share = components.context().share();
+        if (!share.runsServices()) {
+            return new RemoteLoadService(
+                    agent.client(),
+                    share.agents().get(RunDescription.SERVICE_AGENT),
+                    share.run().runId(),
+                    outageTimeout);
+        }
+        LoadService service = new LocalLoadService(components);
+        agent.loads().addService(share.run().runId(), service);
+        return service;
     }
 
     /** The judge would end such a run as {@code runner_blocked}, after all its work. */

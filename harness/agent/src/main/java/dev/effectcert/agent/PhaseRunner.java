@@ -17,6 +17,7 @@ import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.workflow.ProgressMonitor;
 import dev.effectcert.experiment.workflow.WorkflowDriver;
 import dev.effectcert.experiment.workload.LoadRunner;
+import dev.effectcert.experiment.workload.LoadService;
 import dev.effectcert.experiment.workload.RunComponents;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,13 @@ final class PhaseRunner {
     private final LoadRunner load;
     private int closingRoundCount;
 
-    PhaseRunner(RunContext context, Deployment deployment, LinkProxy proxy, FaultLog faultLog, RunHooks hooks) {
+    PhaseRunner(
+            RunContext context,
+            Deployment deployment,
+            LinkProxy proxy,
+            FaultLog faultLog,
+            RunHooks hooks,
+            Function<RunComponents, LoadService> loadServiceFactory) {
         this.context = context;
         this.deployment = deployment;
         this.proxy = proxy;
@@ -51,7 +59,7 @@ final class PhaseRunner {
         progress = new ProgressMonitor(
                 recorder::getTimeNs,
                 () -> context.gateway().getCounters().deliveredStepCount(),
-                faultLog::hasActiveFault,
+                this::hasActiveFault,
                 context.plan().getProgressTimeout());
         workflows = new WorkflowDriver(context, deployment, progress, this::dispatchStep);
         races = new Races(context.plan(), proxy, recorder, workflows);
@@ -63,7 +71,7 @@ final class PhaseRunner {
                 new Breakpoints(recorder),
                 new FaultInjector(context, deployment, faultLog));
 
-        load = new LoadRunner(components);
+        load = new LoadRunner(components, loadServiceFactory.apply(components));
         hooks.bindComponents(components);
     }
 
@@ -140,6 +148,10 @@ final class PhaseRunner {
                 races.getProvenCount(),
                 faultLog.getLandedCount(),
                 progress.getCompletedCount());
+    }
+
+    private boolean hasActiveFault() {
+        return faultLog.hasActiveFault() || load.hasServiceFault();
     }
 
     private void dispatchStep(int workflow, int host) {

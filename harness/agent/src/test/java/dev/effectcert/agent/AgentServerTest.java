@@ -278,7 +278,8 @@ class AgentServerTest {
 
     private SyncResult syncTask(int number, WorkItem item, Goal goal) {
         TaskMember member = new TaskMember(client.address().toString(), getIncarnation());
-        TaskOrder order = new TaskOrder(new TaskId(RUN_ID, number), List.of(member), 0, List.of(item), 1, false, goal);
+        TaskOrder order =
+                new TaskOrder(new TaskId(RUN_ID, number), List.of(member), false, 0, List.of(item), 1, false, goal);
         return client.syncTasks(new SyncRequest(1, ++sequence, List.of(order)), null);
     }
 

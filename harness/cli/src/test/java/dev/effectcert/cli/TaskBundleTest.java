@@ -52,13 +52,15 @@ class TaskBundleTest {
                 new RunDescription("run", "test", "sha256:0", 1, manifest, Profiles.load(Profiles.QUICK), 1, 1, 1);
         BundleWriter writer = new BundleWriter(
                 directory.resolve("evidence"), run, run.createPlan().encodeSchedule());
-        Bundle second = writer.createTaskWriter(SECOND_TASK, 1, true)
+        Bundle second = writer.createTaskWriter(new RunDescription.Task(SECOND_TASK, true, false), 1)
                 .writeClosed(Map.of(new StreamId(0, 0, 0), List.of(createAttempt(0, 3))));
-        Bundle lost = writer.createTaskWriter(LOST_TASK, 1, true).writeGenerated((chain, _, sink) -> {
-            for (int host = 0; host < 2; host++) {
-                sink.acceptBatch(chain.createBatch(1, List.of(RecordCodec.encodeRecord(createAttempt(host, host)))));
-            }
-        });
+        Bundle lost = writer.createTaskWriter(new RunDescription.Task(LOST_TASK, true, false), 1)
+                .writeGenerated((chain, _, sink) -> {
+                    for (int host = 0; host < 2; host++) {
+                        sink.acceptBatch(
+                                chain.createBatch(1, List.of(RecordCodec.encodeRecord(createAttempt(host, host)))));
+                    }
+                });
         RunOutput.writeFiles(
                 directory,
                 Judge.judgeEvidence(writer.writeTasks(List.of(second, lost))).encodeJson(),

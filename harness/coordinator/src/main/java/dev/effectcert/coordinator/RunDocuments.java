@@ -1,5 +1,6 @@
 package dev.effectcert.coordinator;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;
@@ -35,6 +36,7 @@ final class RunDocuments {
     record StoredTask(
             TaskId id,
             List<TaskMember> members,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasServiceAgent,
             TaskRecord.State state,
             List<StoredAttempt> attempts,
             ChunkedList.@Nullable Range seals,
@@ -86,8 +88,14 @@ final class RunDocuments {
                 task.seals().isEmpty() ? null : sealRanges.computeIfAbsent(number, _ -> seals.addRange(task.seals()));
         return new Write(
                 formatName(TASK_KIND, number),
-                TASK_FORMAT.encodeValue(
-                        new StoredTask(task.id(), task.members(), task.state(), attempts, sealRange, task.failure())));
+                TASK_FORMAT.encodeValue(new StoredTask(
+                        task.id(),
+                        task.members(),
+                        task.hasServiceAgent(),
+                        task.state(),
+                        attempts,
+                        sealRange,
+                        task.failure())));
     }
 
     /** Must precede the writes of the records that have been encoded, and be stored in order. */
@@ -139,7 +147,13 @@ final class RunDocuments {
             taskSeals = seals.getRange(task.seals());
         }
         return new TaskRecord(
-                task.id(), task.members(), task.state(), List.copyOf(attempts), taskSeals, task.failure());
+                task.id(),
+                task.members(),
+                task.hasServiceAgent(),
+                task.state(),
+                List.copyOf(attempts),
+                taskSeals,
+                task.failure());
     }
 
     private static String formatName(String kind, int number) {

@@ -182,9 +182,8 @@ public final class RunJudge implements AutoCloseable {
                 number -> new TaskExporter(
                         witness,
                         writer.createTaskWriter(
-                                number,
-                                task.members().size(),
-                                task.attempts().getFirst().item().needsMachines()),
+                                new RunDescription.Task(number, task.hasMainWork(), task.hasServiceAgent()),
+                                task.members().size()),
                         this::mergeCellTraits));
         if (!hasProvisionalJudge) {
             exporter.disableProvisionalJudge();

@@ -21,13 +21,14 @@ final class ScheduledRuns {
     static ScheduledRun planRun(RunRegistration registration, Plan plan, RunFiles files, Duration outageTimeout) {
         RunDescription run = registration.description();
         return new ScheduledRun(
-                run.runId(),
-                files.getTeam(),
-                registration.submittedAt(),
-                WorkItems.planItems(run, plan),
-                plan.getGroups().stream().map(HostGroup::hostCount).toList(),
-                chooseLoadPolicy(plan, files),
-                computeStallTimeout(plan).plus(outageTimeout));
+                        run.runId(),
+                        files.getTeam(),
+                        registration.submittedAt(),
+                        WorkItems.planItems(run, plan),
+                        plan.getGroups().stream().map(HostGroup::hostCount).toList(),
+                        chooseLoadPolicy(plan, files),
+                        computeStallTimeout(plan).plus(outageTimeout))
+                .withServices(!plan.getManifest().services().isEmpty());
     }
 
     /** Returns a run that has no work, and so needs no plan that this version can execute. */

@@ -1,9 +1,11 @@
 package dev.effectcert.evidence;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Experiment;
@@ -45,8 +47,18 @@ public record RunDescription(
         @Nullable Task task,
         @Nullable String sharedNetworkCause) {
 
-    /** One deployment with its own streams, quiet window and seal: the main deployment, or the cell with its {@code number}. */
-    public record Task(int number, boolean hasMainDeployment) {}
+    /** The index of the agent that runs the services of a main deployment. */
+    public static final int SERVICE_AGENT = 0;
+
+    /**
+     * One deployment with its own streams, quiet window and seal: the main deployment, or the cell with its {@code number}.
+     *
+     * @param hasServiceAgent whether agent 0 has only the services, and no hosts
+     */
+    public record Task(
+            int number,
+            boolean hasMainDeployment,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasServiceAgent) {}
 
     /** Describes a run with a main deployment on {@code agentCount} agents. */
     public RunDescription(
@@ -112,8 +124,12 @@ public record RunDescription(
 
     /** Describes a task of this run. It is recorded like a run of its own, whose agents are the task's members. */
     public RunDescription describeTask(int number, int memberCount, boolean hasMainDeployment) {
+        return describeTask(new Task(number, hasMainDeployment, false), memberCount);
+    }
+
+    public RunDescription describeTask(Task newTask, int memberCount) {
         return new RunDescription(
-                formatTaskRunId(runId, number),
+                formatTaskRunId(runId, newTask.number()),
                 harnessVersion,
                 buildDigest,
                 seed,
@@ -121,12 +137,12 @@ public record RunDescription(
                 upgradeFrom,
                 profile,
                 memberCount,
-                hasMainDeployment ? laneCount : 1,
+                newTask.hasMainDeployment() ? laneCount : 1,
                 shardCount,
                 replay,
                 replayBatch,
                 null,
-                new Task(number, hasMainDeployment),
+                newTask,
                 sharedNetworkCause);
     }
 
@@ -206,13 +222,22 @@ public record RunDescription(
                 .toList();
     }
 
-    /** Returns the agent that runs host group {@code group}. Agent 0 also runs the engine's services. */
+    /** Returns the agent that runs host group {@code group}. */
     public int getAgentOfGroup(int group) {
-        return selectAgent(group, agentCount);
+        return selectAgent(group, agentCount, hasServiceAgent());
     }
 
-    public static int selectAgent(int group, int agentCount) {
-        return group % agentCount;
+    private boolean hasServiceAgent() {
+        return task != null && task.hasServiceAgent();
+    }
+
+    /** Returns the agent that applies {@code fault} of the main deployment. Those of services are anchored in group 0. */
+    public int getAgentOfFault(Fault fault) {
+        return hasServiceAgent() && fault.role().targetsServices() ? SERVICE_AGENT : getAgentOfGroup(fault.group());
+    }
+
+    public static int selectAgent(int group, int agentCount, boolean hasServiceAgent) {
+        return hasServiceAgent ? 1 + group % (agentCount - 1) : group % agentCount;
     }
 
     /** Lists every stream of the run, so that registering the run registers its streams before any ack. */

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fault that is applied the first time its anchor occurs on the agent of {@code group}.
+ * A fault that is applied the first time its anchor occurs on the agent of {@code group}. The agent of the services applies their faults.
  *
  * @param id the index in {@link Plan#getFaults}
  * @param hosts the targets, for the roles that name them

@@ -326,7 +326,7 @@ public final class ScheduleBuilder {
         }
     }
 
-    /** The agent of the services has the first group. */
+    /** One agent signals all anchors of the services, which keeps their order. */
     private Optional<PlannedWorkflow> findServiceAnchor(List<PlannedWorkflow> candidates, int progressPercent) {
         long targetIndex = (long) profile.workflows() * progressPercent / 100;
         return candidates.stream()

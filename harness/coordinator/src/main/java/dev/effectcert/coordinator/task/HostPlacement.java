@@ -19,15 +19,15 @@ public final class HostPlacement {
                 .toList();
         return IntStream.rangeClosed(minCount, Math.min(sorted.size(), Math.max(minCount, groupSizes.size())))
                 .filter(count -> IntStream.range(0, count)
-                        .allMatch(index ->
-                                countHosts(groupSizes, index, count) <= freeHostCount.applyAsInt(sorted.get(index))))
+                        .allMatch(index -> countHosts(groupSizes, index, count, /* hasServiceAgent= */ false)
+                                <= freeHostCount.applyAsInt(sorted.get(index))))
                 .mapToObj(count -> sorted.subList(0, count))
                 .findFirst();
     }
 
-    public static int countHosts(List<Integer> groupSizes, int memberIndex, int memberCount) {
+    public static int countHosts(List<Integer> groupSizes, int memberIndex, int memberCount, boolean hasServiceAgent) {
         return IntStream.range(0, groupSizes.size())
-                .filter(group -> RunDescription.selectAgent(group, memberCount) == memberIndex)
+                .filter(group -> RunDescription.selectAgent(group, memberCount, hasServiceAgent) == memberIndex)
                 .map(groupSizes::get)
                 .sum();
     }

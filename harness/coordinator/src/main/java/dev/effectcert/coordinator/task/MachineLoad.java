@@ -20,8 +20,14 @@ final class MachineLoad {
     /** The runs whose load runs here, or is about to. */
     final List<ScheduledRun> loadingRuns = new ArrayList<>();
 
-    /** Whether the services of a full-size main task run here, and its load is still to come or has not ended. */
-    boolean hasMainServices;
+    /**
+     * Whether a full-size load is still to come here, or has not ended. A cell would delay its start, and then idle through all of it. A
+     * small lab spares only the machine of the services, which bound the load of every member.
+     */
+    boolean isSparedFromCells;
+
+    /** Whether the services of such a load have this machine to themselves. */
+    boolean isReservedForServices;
 
     int cellCount;
     int workingCellCount;
@@ -64,7 +70,7 @@ final class MachineLoad {
     }
 
     boolean hasRoomForMainTask() {
-        return mainTaskCount < machine.capacity().maxMainTaskCount();
+        return !isReservedForServices && mainTaskCount < machine.capacity().maxMainTaskCount();
     }
 
     int countFreeHosts() {

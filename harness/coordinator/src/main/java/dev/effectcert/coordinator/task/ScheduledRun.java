@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param items those that need no trace
  * @param groupSizes the host count of each group of the main work; a group cannot be split between agents
+ * @param hasServices whether the engine has any
  * @param stallTimeout how long a task's status may stay unchanged, which must exceed the quiet window
  * @param skipsWork whether the running items end early, and no other begins
  * @param abortCause why the run's tasks also end without a whole quiet window
@@ -25,6 +26,7 @@ public record ScheduledRun(
         List<Integer> groupSizes,
         LoadPolicy loadPolicy,
         Duration stallTimeout,
+        boolean hasServices,
         boolean skipsWork,
         @Nullable String abortCause,
         @Nullable Outcome outcome) {
@@ -47,16 +49,41 @@ public record ScheduledRun(
             List<Integer> groupSizes,
             LoadPolicy loadPolicy,
             Duration stallTimeout) {
-        this(runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, false, null, null);
+        this(runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, false, false, null, null);
     }
 
     public boolean isAborted() {
         return abortCause != null;
     }
 
+    public ScheduledRun withServices(boolean hasAny) {
+        return new ScheduledRun(
+                runId,
+                team,
+                submittedAt,
+                items,
+                groupSizes,
+                loadPolicy,
+                stallTimeout,
+                hasAny,
+                skipsWork,
+                abortCause,
+                outcome);
+    }
+
     public ScheduledRun withSkippedWork() {
         return new ScheduledRun(
-                runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, true, abortCause, outcome);
+                runId,
+                team,
+                submittedAt,
+                items,
+                groupSizes,
+                loadPolicy,
+                stallTimeout,
+                hasServices,
+                true,
+                abortCause,
+                outcome);
     }
 
     /** Keeps an earlier cause. */
@@ -64,7 +91,17 @@ public record ScheduledRun(
         return isAborted()
                 ? this
                 : new ScheduledRun(
-                        runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, true, cause, outcome);
+                        runId,
+                        team,
+                        submittedAt,
+                        items,
+                        groupSizes,
+                        loadPolicy,
+                        stallTimeout,
+                        hasServices,
+                        true,
+                        cause,
+                        outcome);
     }
 
     public ScheduledRun withItems(List<WorkItem> newItems) {
@@ -76,6 +113,7 @@ public record ScheduledRun(
                 groupSizes,
                 loadPolicy,
                 stallTimeout,
+                hasServices,
                 skipsWork,
                 abortCause,
                 outcome);
@@ -90,6 +128,7 @@ public record ScheduledRun(
                 groupSizes,
                 loadPolicy,
                 stallTimeout,
+                hasServices,
                 skipsWork,
                 abortCause,
                 newOutcome);

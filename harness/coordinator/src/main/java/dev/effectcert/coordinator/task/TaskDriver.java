@@ -131,7 +131,15 @@ final class TaskDriver {
                         ? attempt.item()
                         : new WorkItem(attempt.item().id(), attempt.item().machineCount()))
                 .toList();
-        return new TaskOrder(task.id(), task.members(), memberIndex, items, computePhaseLimit(task), skipsWork, goal);
+        return new TaskOrder(
+                task.id(),
+                task.members(),
+                task.hasServiceAgent(),
+                memberIndex,
+                items,
+                computePhaseLimit(task),
+                skipsWork,
+                goal);
     }
 
     private boolean awaitsLoad(TaskRecord task) {

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * A task as the registry stores it. It is the lease of its {@code members} until it reaches {@link State#FENCING}. Nothing
  * outside the coordinator learns of a change before it is stored.
  *
+ * @param hasServiceAgent whether the first member has only the services, and no hosts
  * @param seals those of every stream of the task, from {@link State#FENCED} on
  * @param failure what ended the lease before the seal
  */
 public record TaskRecord(
         TaskId id,
         List<TaskMember> members,
+        boolean hasServiceAgent,
         State state,
         List<Attempt> attempts,
         List<StreamSeal> seals,
@@ -28,7 +30,7 @@ public record TaskRecord(
 
     public TaskRecord(
             TaskId id, List<TaskMember> members, State state, List<Attempt> attempts, List<StreamSeal> seals) {
-        this(id, members, state, attempts, seals, null);
+        this(id, members, false, state, attempts, seals, null);
     }
     /** A task only moves forward. A revoked one skips to {@link #FENCING}. */
     public enum State {
@@ -69,28 +71,28 @@ public record TaskRecord(
     }
 
     TaskRecord withState(State next) {
-        return new TaskRecord(id, members, next, attempts, seals, failure);
+        return new TaskRecord(id, members, hasServiceAgent, next, attempts, seals, failure);
     }
 
     TaskRecord withFailure(Progress.Failure cause) {
-        return new TaskRecord(id, members, State.FENCING, attempts, seals, cause);
+        return new TaskRecord(id, members, hasServiceAgent, State.FENCING, attempts, seals, cause);
     }
 
     TaskRecord withItem(WorkItem item) {
         List<Attempt> extended = new ArrayList<>(attempts);
         extended.add(new Attempt(item, null, null));
-        return new TaskRecord(id, members, state, List.copyOf(extended), seals);
+        return new TaskRecord(id, members, hasServiceAgent, state, List.copyOf(extended), seals, failure);
     }
 
     /** A task gets its next item only after the report, so {@code report} is that of the last. */
     TaskRecord withReport(WorkReport report) {
         List<Attempt> updated = new ArrayList<>(attempts);
         updated.add(new Attempt(updated.removeLast().item(), report, null));
-        return new TaskRecord(id, members, state, List.copyOf(updated), seals);
+        return new TaskRecord(id, members, hasServiceAgent, state, List.copyOf(updated), seals, failure);
     }
 
     TaskRecord withSeals(List<StreamSeal> recovered) {
-        return new TaskRecord(id, members, State.FENCED, attempts, List.copyOf(recovered), failure);
+        return new TaskRecord(id, members, hasServiceAgent, State.FENCED, attempts, List.copyOf(recovered), failure);
     }
 
     TaskRecord withResults(List<WorkResult> results) {
@@ -102,6 +104,6 @@ public record TaskRecord(
                 .mapToObj(index -> new Attempt(
                         attempts.get(index).item(), attempts.get(index).report(), results.get(index)))
                 .toList();
-        return new TaskRecord(id, members, State.JUDGED, judged, seals, failure);
+        return new TaskRecord(id, members, hasServiceAgent, State.JUDGED, judged, seals, failure);
     }
 }

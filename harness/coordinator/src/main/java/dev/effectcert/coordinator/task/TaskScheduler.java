@@ -109,9 +109,11 @@ final class TaskScheduler {
             if (load != null) {
                 load.mainTaskCount++;
                 load.hostCount += HostPlacement.countHosts(
-                        run.groupSizes(), index, task.members().size());
-                load.hasMainServices |=
-                        index == 0 && task.hasRunningItem() && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
+                        run.groupSizes(), index, task.members().size(), task.hasServiceAgent());
+                load.isReservedForServices |= index == 0 && task.hasServiceAgent() && task.hasRunningItem();
+                load.isSparedFromCells |= (index == 0 || task.hasServiceAgent())
+                        && task.hasRunningItem()
+                        && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
                 if (isLoading) {
                     load.loadingRuns.add(run);
                 }
@@ -167,12 +169,14 @@ final class TaskScheduler {
                         .filter(load -> load.acceptsRun(run))
                         .toList();
                 int minCount = Math.max(1, Math.min(item.machineCount(), machines.size() + pendingAgentCount));
-                Optional<List<MachineLoad>> selected = selectMachines(run, minCount, machines);
-                if (selected.isPresent()) {
-                    List<TaskMember> members = selected.get().stream()
-                            .map(load -> load.machine.member())
-                            .toList();
-                    addMainTask(table.addTask(run.runId(), members, item));
+                Optional<MainLayout> layout = MainLayout.packHosts(run, minCount, machines)
+                        .map(packed -> packed.spreadHosts(run, machines, runs.size()));
+                if (layout.isPresent()) {
+                    addMainTask(table.addTask(
+                            run.runId(),
+                            layout.get().listMembers(),
+                            layout.get().hasServiceAgent(),
+                            item));
                 } else if (HostPlacement.selectMachines(
                                 run.groupSizes(),
                                 minCount,
@@ -183,27 +187,6 @@ final class TaskScheduler {
                 }
             }
         }
-    }
-
-    /** The loss of one member fails the others too, so only their counts of failures show which agent to avoid. */
-    private static Optional<List<MachineLoad>> selectMachines(
-            ScheduledRun run, int minCount, List<MachineLoad> machines) {
-        List<MachineLoad> candidates = machines.stream()
-                .filter(load -> load.machine.isResponding() && load.hasRoomForMainTask())
-                .toList();
-        return candidates.stream()
-                .map(load -> load.countFailures(run))
-                .distinct()
-                .sorted()
-                .map(maxFailureCount -> HostPlacement.selectMachines(
-                        run.groupSizes(),
-                        minCount,
-                        candidates.stream()
-                                .filter(load -> load.countFailures(run) <= maxFailureCount)
-                                .toList(),
-                        MachineLoad::countFreeHosts))
-                .flatMap(Optional::stream)
-                .findFirst();
     }
 
     private void placeCellItems(List<RunDemand> remaining) {
@@ -230,12 +213,11 @@ final class TaskScheduler {
         ScheduledRun run = demand.run;
         Predicate<MachineLoad> hasIdleCell =
                 load -> load.findIdleCell(run.runId(), item.cellKind()).isPresent();
-        // A cell would idle beside the services through the whole load, which they limit for every member.
-        boolean sparesServices = loads.values().stream()
-                .anyMatch(load -> !load.hasMainServices && load.machine.isResponding() && load.acceptsRun(run));
+        boolean sparesMachines = loads.values().stream()
+                .anyMatch(load -> !load.isSparedFromCells && load.machine.isResponding() && load.acceptsRun(run));
         Optional<MachineLoad> selected = loads.values().stream()
                 .filter(load -> load.countFreeSlots(run) > 0)
-                .filter(hasIdleCell.or(load -> !sparesServices || !load.hasMainServices))
+                .filter(hasIdleCell.or(load -> !sparesMachines || !load.isSparedFromCells))
                 .filter(hasIdleCell.or(load -> demand.allowsNewCell(item, load.hasRoomForCell())))
                 .max(Comparator.comparing(hasIdleCell::test)
                         .thenComparing(MachineLoad::hasRoomForCell)

@@ -125,13 +125,23 @@ final class TaskTable {
         changedRuns.put(run.runId(), run);
     }
 
-    /** Leases {@code members} to a new task. A number that a predecessor failed to store has reached no agent. */
     TaskRecord addTask(String runId, List<TaskMember> members, WorkItem item) {
+        return addTask(runId, members, /* hasServiceAgent= */ false, item);
+    }
+
+    /** Leases {@code members} to a new task. A number that a predecessor failed to store has reached no agent. */
+    TaskRecord addTask(String runId, List<TaskMember> members, boolean hasServiceAgent, WorkItem item) {
         RunEntry entry = getEntry(runId);
         int number = Math.max(
                 Objects.requireNonNull(entry.firstTaskNumber), entry.tasks.isEmpty() ? 0 : entry.tasks.lastKey() + 1);
         TaskRecord task = new TaskRecord(
-                        new TaskId(runId, number), members, TaskRecord.State.WORKING, List.of(), List.of())
+                        new TaskId(runId, number),
+                        members,
+                        hasServiceAgent,
+                        TaskRecord.State.WORKING,
+                        List.of(),
+                        List.of(),
+                        null)
                 .withItem(item);
         putTask(task);
         return task;

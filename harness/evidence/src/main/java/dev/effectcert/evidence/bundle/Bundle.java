@@ -47,7 +47,10 @@ public final class Bundle implements EvidenceSource {
                 .map(task -> new Bundle(
                         directory.resolve(RunDescription.formatTaskDirectory(task.number())),
                         index.selectTask(task),
-                        run.describeTask(task.number(), task.agentCount(), task.hasMainDeployment()),
+                        run.describeTask(
+                                new RunDescription.Task(
+                                        task.number(), task.hasMainDeployment(), task.hasServiceAgent()),
+                                task.agentCount()),
                         schedule))
                 .toList();
     }
@@ -177,7 +180,12 @@ public final class Bundle implements EvidenceSource {
     BundleIndex.TaskEntry describeTask() {
         RunDescription.Task task = Objects.requireNonNull(run.task());
         return new BundleIndex.TaskEntry(
-                task.number(), run.agentCount(), task.hasMainDeployment(), index.seals(), index.exported());
+                task.number(),
+                run.agentCount(),
+                task.hasMainDeployment(),
+                task.hasServiceAgent(),
+                index.seals(),
+                index.exported());
     }
 
     private List<StreamId> listOwnStreams() {

@@ -1,5 +1,6 @@
 package dev.effectcert.evidence.bundle;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.effectcert.evidence.StreamId;
@@ -33,7 +34,12 @@ record BundleIndex(
         @Nullable List<TaskEntry> tasks) {
 
     record TaskEntry(
-            int number, int agentCount, boolean hasMainDeployment, List<StreamSeal> seals, List<StreamSeal> exported) {}
+            int number,
+            int agentCount,
+            boolean hasMainDeployment,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasServiceAgent,
+            List<StreamSeal> seals,
+            List<StreamSeal> exported) {}
 
     static final int FORMAT_VERSION = 5;
     static final int RECORD_VERSION = 2;

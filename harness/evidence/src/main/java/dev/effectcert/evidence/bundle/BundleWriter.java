@@ -92,10 +92,10 @@ public final class BundleWriter {
     }
 
     /** Returns a writer for the streams of one task. It writes no index: that of the run lists the task. */
-    public BundleWriter createTaskWriter(int number, int memberCount, boolean hasMainDeployment) {
+    public BundleWriter createTaskWriter(RunDescription.Task task, int memberCount) {
         return new BundleWriter(
-                directory.resolve(RunDescription.formatTaskDirectory(number)),
-                run.describeTask(number, memberCount, hasMainDeployment),
+                directory.resolve(RunDescription.formatTaskDirectory(task.number())),
+                run.describeTask(task, memberCount),
                 scheduleJson,
                 schedule);
     }

@@ -13,20 +13,11 @@ import java.util.Optional;
 /** Applies the faults of the load whose anchors have occurred. A host is under one fault at a time. Thread-safe. */
 public record FaultInjector(RunContext context, Deployment deployment, FaultLog log) {
     /**
-     * Applies {@code fault} after {@code executor} has hit {@code anchor}, which the caller then releases.
+     * Applies a {@code fault} of hosts after {@code executor} has hit {@code anchor}, which the caller then releases.
      *
      * @return empty if the fault was skipped
      */
     public Optional<ActiveFault> injectFault(Fault fault, Breakpoint anchor, Sender executor) {
-        if (fault.role() == Fault.Role.SERVICES) {
-            return crashServices(fault);
-        }
-        if (fault.role().targetsMembers()) {
-            return new MemberFaultInjector(deployment, log, context.tasks())
-                    .injectLoadFault(
-                            fault,
-                            context.plan().getWorkflowOfStep(fault.step()).host());
-        }
         List<Host> hosts = (fault.role() == Fault.Role.EXECUTOR ? List.of(executor.host()) : fault.hosts())
                 .stream().map(deployment::getHost).toList();
         List<Host> reserved = hosts.stream().filter(Host::tryReserve).toList();
@@ -46,8 +37,17 @@ public record FaultInjector(RunContext context, Deployment deployment, FaultLog 
         return Optional.of(new ActiveFault(fault, hosts, appliedFaults, wasSenderWaiting, log, context.tasks()));
     }
 
-    /** Returns empty if {@code fault} was skipped, or has been applied before. */
-    public Optional<ActiveFault> crashServices(Fault fault) {
+    /** Applies a {@code fault} of the services or of a member. Returns empty if it was skipped, or has been applied before. */
+    public Optional<ActiveFault> injectServiceFault(Fault fault) {
+        return fault.role().targetsMembers()
+                ? new MemberFaultInjector(deployment, log, context.tasks())
+                        .injectLoadFault(
+                                fault,
+                                context.plan().getWorkflowOfStep(fault.step()).host())
+                : crashServices(fault);
+    }
+
+    private Optional<ActiveFault> crashServices(Fault fault) {
         List<Service> services = deployment.getServices();
         List<Service> reserved = services.stream().filter(Service::tryReserve).toList();
         if (services.isEmpty() || reserved.size() < services.size() || !log.recordStart(fault.id(), List.of())) {

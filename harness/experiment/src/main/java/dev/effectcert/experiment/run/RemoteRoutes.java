@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.run;
 
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.proxy.LinkRoutes;
 import dev.effectcert.proxy.LinkTarget;
@@ -12,7 +13,7 @@ record RemoteRoutes(RunShare share, List<HostGroup> groups) implements LinkRoute
     @Override
     public @Nullable Route findRoute(LinkTarget target) {
         int agent = switch (target) {
-            case LinkTarget.Service _ -> RunShare.SERVICE_AGENT;
+            case LinkTarget.Service _ -> RunDescription.SERVICE_AGENT;
             case LinkTarget.Host(int host) ->
                 groups.stream()
                         .filter(group -> group.containsHost(host))

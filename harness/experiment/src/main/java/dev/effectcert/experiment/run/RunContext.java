@@ -97,7 +97,7 @@ public record RunContext(
 
     public List<Fault> listOwnFaults() {
         return plan.getFaults().stream()
-                .filter(fault -> share.ownsGroup(fault.group()))
+                .filter(fault -> share.run().getAgentOfFault(fault) == share.agentIndex())
                 .toList();
     }
 }

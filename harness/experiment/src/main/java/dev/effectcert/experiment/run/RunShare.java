@@ -13,11 +13,9 @@ import java.util.List;
  */
 public record RunShare(
         RunDescription run, int agentIndex, Path buildDirectory, StepTokens stepTokens, List<Address> agents) {
-    static final int SERVICE_AGENT = 0;
-
     /** Returns whether this agent runs the main deployment's services. */
     public boolean runsServices() {
-        return agentIndex == SERVICE_AGENT && run.replay() == null;
+        return agentIndex == RunDescription.SERVICE_AGENT && run.replay() == null;
     }
 
     public boolean ownsGroup(int group) {

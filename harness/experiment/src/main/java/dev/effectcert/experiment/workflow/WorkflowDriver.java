@@ -54,6 +54,11 @@ public final class WorkflowDriver implements RaceDriver {
         client.setCallListener(listener);
     }
 
+    /** Replaces the planned host of {@code workflow}, which has not been submitted, with {@code host} of this agent. */
+    public void moveWorkflow(int workflow, int host) {
+        states.get(workflow).host = host;
+    }
+
     /** Called for every ack of an engine's step, on the gateway's event loops. */
     public void noteAck(int step) {
         states.get(plan.getWorkflowOfStep(step).index()).noteAck(step);
@@ -69,7 +74,7 @@ public final class WorkflowDriver implements RaceDriver {
         WorkflowState state = states.get(workflow);
 
         Deadline earliestTimeout = computeEarliestTimeout();
-        while (!state.started && !client.sendStart(state, state.workflow.host())) {
+        while (!state.started && !client.sendStart(state, state.host)) {
             if (checkTimeout(state, earliestTimeout)) {
                 return false;
             }
@@ -88,7 +93,7 @@ public final class WorkflowDriver implements RaceDriver {
     public boolean awaitCompletion(int workflow) {
         WorkflowState state = states.get(workflow);
         // A race keeps the planned host reserved, so these requests disturb no other race.
-        int host = state.workflow.host();
+        int host = state.host;
         Deadline earliestTimeout = computeEarliestTimeout();
         long startNs = System.nanoTime();
         while (!pollWithBackoff(state, Duration.ofNanos(System.nanoTime() - startNs))) {
@@ -115,7 +120,7 @@ public final class WorkflowDriver implements RaceDriver {
                     Deadline.fromTimeout(MAX_LOAD_POLL_INTERVAL));
             timeout = state.hasFinalAck() ? timeout : Duration.ZERO;
         }
-        return pollCompletion(state.workflow.index(), state.workflow.host(), timeout);
+        return pollCompletion(state.workflow.index(), state.host, timeout);
     }
 
     /** Polls the status with exponential backoff, and returns whether it showed completion within {@code timeout}. */
@@ -159,7 +164,7 @@ public final class WorkflowDriver implements RaceDriver {
         context.tasks().runInParallel(oldest, workflow -> {
             // A new state gives the submission its own record.
             WorkflowState state = new WorkflowState(workflow);
-            while (!client.sendStart(state, workflow.host()) && !deadline.hasPassed()) {
+            while (!client.sendStart(state, states.get(workflow.index()).host) && !deadline.hasPassed()) {
                 Waits.sleepFor(START_RETRY_DELAY);
             }
         });

@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class WorkflowState {
     final PlannedWorkflow workflow;
     final AtomicBoolean completed = new AtomicBoolean();
+    /** Where it is started and polled, while that host is available. */
+    volatile int host;
+
     volatile boolean submitted;
     volatile boolean started;
     volatile int lastFailedHost = -1;
@@ -21,6 +24,7 @@ final class WorkflowState {
 
     WorkflowState(PlannedWorkflow workflow) {
         this.workflow = workflow;
+        host = workflow.host();
     }
 
     void noteAck(int step) {

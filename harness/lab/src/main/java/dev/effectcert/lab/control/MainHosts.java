@@ -29,6 +29,10 @@ record MainHosts(TaskStore tasks) {
                 .boxed()
                 .collect(Collectors.toMap(
                         index -> Address.parse(members.get(index).agent()),
-                        index -> HostPlacement.countHosts(run.spec().groupSizes(), index, members.size())));
+                        index -> HostPlacement.countHosts(
+                                run.spec().groupSizes(),
+                                index,
+                                members.size(),
+                                mainTasks.getLast().hasServiceAgent())));
     }
 }

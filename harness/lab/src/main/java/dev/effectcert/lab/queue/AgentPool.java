@@ -75,7 +75,8 @@ public record AgentPool(List<Agent> agents) {
     private static Allocation allocateOn(List<Agent> selected, RunSpec spec) {
         List<Allocation.Share> shares = new ArrayList<>();
         for (Agent agent : selected) {
-            int hostCount = HostPlacement.countHosts(spec.groupSizes(), shares.size(), selected.size());
+            int hostCount = HostPlacement.countHosts(
+                    spec.groupSizes(), shares.size(), selected.size(), /* hasServiceAgent= */ false);
             shares.add(new Allocation.Share(agent.name, agent.address, hostCount));
         }
         int coreCount = selected.stream().mapToInt(Agent::coreCount).min().orElseThrow();

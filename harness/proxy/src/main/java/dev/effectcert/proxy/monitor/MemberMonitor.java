@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Records which members of one deployment serve each workflow, from the ids in the traffic. Thread-safe. */
 public final class MemberMonitor {
@@ -48,6 +49,14 @@ public final class MemberMonitor {
     /** Lists the members that have served any workflow. */
     public Set<NodeId> listServingMembers() {
         return Set.copyOf(servingMembers);
+    }
+
+    /** Takes over what the agent of {@code host} has seen, since a link is observed only at its host's end. */
+    public void adoptServingMembers(Set<NodeId> members, int host, @Nullable NodeId memberOfHost) {
+        servingMembers.addAll(members);
+        if (memberOfHost != null) {
+            servingMembersByClient.put(NodeId.ofHost(host), memberOfHost);
+        }
     }
 
     private void noteWorkflow(NodeId client, NodeId member, long workflow) {

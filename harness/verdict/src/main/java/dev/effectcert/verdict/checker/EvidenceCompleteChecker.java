@@ -151,7 +151,7 @@ record EvidenceCompleteChecker(RunHistory history, ControlCounter controls) impl
     }
 
     private boolean matchesPlan(Fault fault, EvidenceRecord record) {
-        if (record.id().agent() != history.run().getAgentOfGroup(fault.group())) {
+        if (record.id().agent() != history.run().getAgentOfFault(fault)) {
             return false;
         }
         if (!(record.event() instanceof FaultStarted start)) {

@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * The whole desired state of one member of a task, so that a lost or repeated order does no harm.
  *
+ * @param hasServiceAgent whether the first member has only the services, and no hosts
  * @param items grows while the task takes work
  * @param phaseLimit how many phases of main work the member may have started
  * @param skipsWork whether the run is cancelled
@@ -12,13 +13,14 @@ import java.util.List;
 public record TaskOrder(
         TaskId id,
         List<TaskMember> members,
+        boolean hasServiceAgent,
         int memberIndex,
         List<WorkItem> items,
         int phaseLimit,
         boolean skipsWork,
         Goal goal) {
     public TaskOrder withPhaseLimit(int limit) {
-        return new TaskOrder(id, members, memberIndex, items, limit, skipsWork, goal);
+        return new TaskOrder(id, members, hasServiceAgent, memberIndex, items, limit, skipsWork, goal);
     }
 
     public enum Goal {

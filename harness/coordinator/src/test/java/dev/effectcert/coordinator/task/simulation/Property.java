@@ -15,6 +15,8 @@ enum Property {
     VIOLATION_KEPT,
     SEALED_WORK_NOT_REPEATED,
     MAIN_WORK_ISOLATED,
+    /** A sealed main task has started each workflow of its load once, and those with a fault on the planned member. */
+    WORKFLOWS_STARTED_ONCE,
     /** Once the faults end, every run gets a verdict and every deployment is stopped. */
     LIVENESS
 }

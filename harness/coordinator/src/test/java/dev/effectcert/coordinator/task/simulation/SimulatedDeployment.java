@@ -45,6 +45,8 @@ final class SimulatedDeployment implements TaskDeployment {
     private boolean isCommitted;
     private boolean isStopped;
     boolean isHung;
+    /** Null in a cell. */
+    final SimulatedLoad load;
 
     SimulatedDeployment(Simulation simulation, SimulatedAgent agent, TaskOrder order) {
         this.simulation = simulation;
@@ -54,6 +56,7 @@ final class SimulatedDeployment implements TaskDeployment {
         process = agent.process;
         engine = simulation.engines.get(order.id().runId());
         history = simulation.witness.getHistory(order.id(), order.members().size());
+        load = order.items().getFirst().needsMachines() ? new SimulatedLoad(world, process, order, history) : null;
         boolean isFirstWriter = history.writers.put(order.memberIndex(), this) == null;
         world.checkProperty(Property.P1, isFirstWriter, order.id(), "has a stream with two writers");
         lastTickNs = world.nowNs;
@@ -107,6 +110,9 @@ final class SimulatedDeployment implements TaskDeployment {
     @Override
     public void commitSeal() {
         isCommitted = true;
+        if (load != null && !skipsWork) {
+            load.checkCompleteness();
+        }
         world.checkProperty(
                 Property.P3,
                 history.isFenced || preparedNs - history.lastActivityNs >= QUIET_WINDOW_NS,
@@ -136,6 +142,9 @@ final class SimulatedDeployment implements TaskDeployment {
     @Override
     public void stopDeployment() {
         isStopped = true;
+        if (load != null) {
+            load.stopLoad();
+        }
         agent.deployments.remove(this);
     }
 
@@ -194,7 +203,8 @@ final class SimulatedDeployment implements TaskDeployment {
     private void advanceItem(WorkItem item) {
         if (phaseEndNs < 0 && (!hasMainWork() || phaseCount < phaseLimit)) {
             startPhase();
-        } else if (phaseEndNs >= 0 && (skipsWork || world.nowNs >= phaseEndNs)) {
+        } else if (phaseEndNs >= 0
+                && (skipsWork || (world.nowNs >= phaseEndNs && (phaseCount != LOAD_INDEX || load.isFinished)))) {
             phaseEndNs = -1;
             if (!hasMainWork() || ++phaseCount == MAIN_PHASE_COUNT) {
                 finishItem(item);
@@ -221,6 +231,9 @@ final class SimulatedDeployment implements TaskDeployment {
                 && (history.writers.size() < order.members().size()
                         || history.writers.values().stream().anyMatch(member -> member.phaseCount < phaseCount));
         isDisturbed &= phaseCount > 0;
+        if (phaseCount == LOAD_INDEX) {
+            load.startLoad();
+        }
 
         noteActivity();
     }

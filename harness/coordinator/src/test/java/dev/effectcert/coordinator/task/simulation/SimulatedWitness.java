@@ -7,6 +7,7 @@ import dev.effectcert.coordinator.task.WorkResult;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ final class SimulatedWitness {
 
     /** What really happened in one task. */
     static final class TaskHistory {
+        final BitSet startedPositions = new BitSet();
         final List<List<Entry>> streams = new ArrayList<>();
         final Map<Integer, SimulatedDeployment> writers = new TreeMap<>();
         final Set<Integer> closedStreams = new HashSet<>();

@@ -66,13 +66,14 @@ final class Simulation {
     void addRun(SimulatedEngine engine, String team, long delayNs) {
         engines.put(engine.runId(), engine);
         ScheduledRun run = new ScheduledRun(
-                engine.runId(),
-                team,
-                Instant.EPOCH.plusNanos(delayNs),
-                engine.listInitialItems(),
-                Collections.nCopies(engine.machineCount(), 1),
-                ScheduledRun.LoadPolicy.EXCLUSIVE,
-                scaleTimeout(STALL_TIMEOUT));
+                        engine.runId(),
+                        team,
+                        Instant.EPOCH.plusNanos(delayNs),
+                        engine.listInitialItems(),
+                        Collections.nCopies(engine.machineCount(), 1),
+                        ScheduledRun.LoadPolicy.EXCLUSIVE,
+                        scaleTimeout(STALL_TIMEOUT))
+                .withServices(true);
         world.scheduleAction(delayNs, () -> submitUntilEnded(run));
     }
 

@@ -54,12 +54,21 @@ class TaskSimulationTest {
                     .listTasks()
                     .forEach(task ->
                             totals.merge(task.hasCompleteSeal() ? "sealed tasks" : "lost tasks", 1L, Long::sum));
+            totals.merge("moved workflows", simulation.world.movedWorkflowCount, Long::sum);
+            totals.merge(
+                    "tasks with a service agent",
+                    simulation.listTasks().stream()
+                            .filter(TaskRecord::hasServiceAgent)
+                            .count(),
+                    Long::sum);
             totals.merge("epochs", simulation.registry.epoch, Long::sum);
             totals.merge("writes", simulation.registry.writeCount, Long::sum);
             totals.merge("simulated seconds", simulation.world.nowNs / SECOND_NS, Long::sum);
         }
         System.out.println(totals);
         assertThat(totals).containsKeys("pass", "fail", "blocked", "lost tasks");
+        assertThat(totals.get("moved workflows")).isPositive();
+        assertThat(totals.get("tasks with a service agent")).isPositive();
     }
 
     @ParameterizedTest

@@ -48,6 +48,7 @@ final class World {
 
     long nowNs;
     long eventCount;
+    long movedWorkflowCount;
     /** Whether messages are delayed, writes are lost and seals are disturbed at random. */
     boolean isUnreliable;
 

@@ -1,0 +1,117 @@
+package dev.effectcert.coordinator.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.agent.api.task.AgentCapacity;
+import dev.effectcert.agent.api.task.TaskMember;
+import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.agent.api.task.WorkReport;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each run has 12 groups of 16 hosts. */
+class MainLayoutTest {
+    private final TaskTable table = new TaskTable(new TaskPorts.Records(List.of(), List.of()));
+
+    @ParameterizedTest
+    @CsvSource({
+        "EXCLUSIVE, true, 8, 50, 5, true",
+        "EXCLUSIVE, true, 6, 50, 5, true",
+        "EXCLUSIVE, true, 5, 50, 4, false",
+        "EXCLUSIVE, true, 16, 50, 7, true",
+        "EXCLUSIVE, true, 100, 50, 13, true",
+        "EXCLUSIVE, false, 16, 50, 6, false",
+        "EXCLUSIVE, true, 1, 256, 1, false",
+        "EXCLUSIVE, true, 2, 256, 1, false",
+        "EXCLUSIVE, true, 3, 256, 2, true",
+        "PAUSES_OWN_CELLS, true, 16, 50, 4, false"
+    })
+    void shouldSpreadAFullSizeRunOverHalfOfTheLab(
+            ScheduledRun.LoadPolicy policy,
+            boolean hasServices,
+            int machineCount,
+            int maxHostCount,
+            int expectedMemberCount,
+            boolean expectsServiceAgent) {
+        addRun("run", policy, hasServices);
+
+        assertThat(scheduleTasks(machineCount, maxHostCount)).singleElement().satisfies(task -> {
+            assertThat(task.members()).hasSize(expectedMemberCount).doesNotHaveDuplicates();
+            assertThat(task.hasServiceAgent()).isEqualTo(expectsServiceAgent);
+        });
+    }
+
+    @Test
+    void shouldLeaveRoomForTheOtherRuns() {
+        addRun("first", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
+        addRun("second", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
+
+        assertThat(scheduleTasks(8, 50))
+                .extracting(task -> task.members().size())
+                .containsExactly(4, 4);
+    }
+
+    @Test
+    void shouldPlaceNoHostsBesideTheServicesUntilTheirLoadHasEnded() {
+        addRun("first", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
+        TaskRecord first = scheduleTasks(8, 50).getFirst();
+        addRun("second", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
+        assertThat(scheduleTasks(8, 50)).hasSize(1);
+
+        table.putTask(first.withReport(new WorkReport(false, true, List.of())).withState(TaskRecord.State.DRAINING));
+
+        assertThat(scheduleTasks(8, 50).getLast().members())
+                .hasSize(4)
+                .contains(first.members().getFirst())
+                .doesNotContain(first.members().getLast());
+    }
+
+    @Test
+    void shouldStartCellsOnlyOnTheOtherMachines() {
+        addRun("run", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
+        TaskRecord main = scheduleTasks(8, 50).getFirst();
+        ScheduledRun run = table.getRun(main.id());
+        table.putRun(run.withItems(Stream.concat(
+                        run.items().stream(),
+                        IntStream.range(0, 40).mapToObj(index -> new WorkItem("cell-" + index, 0)))
+                .toList()));
+
+        assertThat(scheduleTasks(8, 50))
+                .filteredOn(task -> !task.hasMainWork())
+                .hasSize(3 * 4)
+                .noneMatch(cell -> main.members().containsAll(cell.members()));
+    }
+
+    private void addRun(String runId, ScheduledRun.LoadPolicy policy, boolean hasServices) {
+        ScheduledRun run = new ScheduledRun(
+                runId,
+                "red",
+                Instant.EPOCH,
+                List.of(new WorkItem("main", 1)),
+                Collections.nCopies(12, 16),
+                policy,
+                Duration.ofHours(1));
+        table.activateRun(run.withServices(hasServices), 0);
+    }
+
+    private List<TaskRecord> scheduleTasks(int machineCount, int maxHostCount) {
+        AgentCapacity capacity = new AgentCapacity(4, 4, maxHostCount, 2);
+        List<AgentTable.Machine> machines = IntStream.range(0, machineCount)
+                .mapToObj(index ->
+                        new AgentTable.Machine(new TaskMember("agent-" + index, 1), capacity, true, Set.of(), Map.of()))
+                .toList();
+        var _ = table.takeChanges();
+        new TaskScheduler(table, machines, 0, _ -> OptionalInt.of(TaskDriver.LOAD_INDEX - 1)).scheduleItems();
+        return table.listUnjudgedTasks();
+    }
+}
