@@ -2,23 +2,37 @@
 
 ## Problem
 
-A message in all three traces is required. One that half of all workflows send is in all three one time in eight, and one of its many experiments then misses it six times, which blocked a correct engine.
+A message in all three traces is required. One that half of all workflows send is in all three one time in eight, and one of its many experiments then missed it six times, which blocked a correct engine.
 
 ## Options
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| More traces, or more attempts | Another threshold. It only makes the case rarer, and costs every run |
-| Waive any message that does not come | A defect in the matching of points would silently remove coverage |
+| More traces | Rejected. It costs every run, and drops the faults at the message |
+| Waive any message that does not come | Rejected. A defect in the matching of points would silently remove coverage |
 | Take the missed attempts for further traces | Built, and taken out again |
+| Trace again on another cell, and waive the message if a run lacks it | Not built. A state that earlier faults left in both cells looks like chance, and a pass would no longer cover every required experiment |
+| Return the job to the queue after its misses | Not built. The same cell usually takes it again, and the coordinator counts a job that never ends as the lab's failure |
+| **Run workflows until the message comes** | Chosen |
 
-An attempt that completes its workflow without reaching its first point had no fault, so it refutes that every workflow sends the message. The judge made such an experiment optional after six of those,
+**The waiver.** An attempt that completes its workflow without reaching its first point had no fault, so it refutes that every workflow sends the message. The judge made such an experiment optional after six of those,
 if another experiment had reached the same point. A second reading found that this can pass on missing coverage:
 
 - All six attempts run on one cell, so a lasting state of that cell would waive every experiment that it takes at the message.
 - The other experiment need not have landed, nor have had the same workflow and precondition.
 
+**The choice.** More attempts were first rejected as a threshold that costs every run. They cost nothing unless a message is missed, and a miss is one fault-free workflow.
+The judge is unchanged, so this cannot pass a broken engine, and a defect at such a message is still found. A required experiment that begins at a message may miss 48 times, also when it is restaged.
+
+A message that a share *p* of the workflows send is required with probability *p*³. One of its *n* experiments then misses it *N* times with probability 1 − (1 − (1 − *p*)^*N*)^*n*. For *n* = 20, the product is:
+
+| *N* | *p* = 0.5 | The worst *p* |
+|---|---|---|
+| 6 | 3.4% | 4.0%, at 0.42 |
+| 12 | 0.06% | 0.74%, at 0.25 |
+| 24 | 10⁻⁷ | 0.11%, at 0.14 |
+| 48 | 10⁻¹⁴ | 0.016%, at 0.07 |
+
 ## What remains
 
-The issue is open. A sound waiver needs the attempts on two or more cells, a required experiment of the same workflow and precondition that landed at the point, a count in the verdict,
-and the same rule in the audit. It also narrows the promise that a pass covers every required experiment.
+No finite run tells a rare message from one that the harness fails to recognize, so the rest is a [limit](../docs/limits.md). A message that never comes again now takes eight times as many workflows to give `blocked`, also in a replay.

@@ -12,20 +12,29 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Two required experiments begin at one message, which all traces had. The second never reaches it. */
+/** Two required experiments begin at one message, which all traces had. The second misses it. */
 class IntermittentMessageTest {
     private static final Point MESSAGE = new Point(Point.Kind.REPLY, 0, "scan ?", Point.Filter.NAMES_WORKFLOW);
     private static final Experiment SINGLE = CellScript.createExperiment(ActionKind.SUBMIT_AGAIN);
     private static final Experiment REACHED = createExperiment(ActionKind.SUBMIT_AGAIN);
-    private static final Experiment MISSED = createExperiment(ActionKind.CRASH_HOST);
+    private static final Experiment MISSED = createExperiment(ActionKind.SUBMIT_TO_OTHER_HOST);
 
     private final History history = CellScript.createHistory(Guarantee.EXACTLY_ONCE);
     private final CellScript cell = new CellScript(history, 0).requireExperiments(SINGLE, MISSED);
 
     @Test
-    void knownIssueMessageThatTheTracesHadByChanceBlocksTheRun() {
+    void shouldPassOnceTheMessageHasComeAgain() {
         landExperiments(SINGLE, REACHED);
-        missPoint(6);
+        missPoint(47);
+        landExperiments(MISSED);
+
+        assertThat(history.judgeRun().outcome()).isEqualTo(Outcome.PASS);
+    }
+
+    @Test
+    void limitMessageThatNeverComesAgainBlocksTheRun() {
+        landExperiments(SINGLE, REACHED);
+        missPoint(48);
 
         assertThat(history.judgeRun().getResult(Requirement.SINGLE_EFFECT).reason())
                 .isEqualTo(Reason.EXPERIMENT_NOT_LANDED);

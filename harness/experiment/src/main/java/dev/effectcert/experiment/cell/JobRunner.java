@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Gives the jobs of one cell their attempts. Its methods block, and one thread calls them at a time. */
 public final class JobRunner {
@@ -115,7 +116,9 @@ public final class JobRunner {
         if (!corrections.isEmpty()) {
             return groupAttempts(corrections, correctedExperiments, cell::runJob, cell::runBatch);
         }
-        List<Job> restagings = RetryRules.listRestagings(outcomes).stream()
+        Set<Experiment> requiredExperiments =
+                finishedJobs.stream().filter(Job::required).map(Job::experiment).collect(Collectors.toSet());
+        List<Job> restagings = RetryRules.listRestagings(outcomes, requiredExperiments).stream()
                 .map(experiment -> new Job(experiment, /* traced= */ false, /* required= */ true))
                 .toList();
         return groupAttempts(restagings, restagedExperiments, cell::restageJob, cell::restageBatch);

@@ -17,6 +17,8 @@ import java.util.stream.Collectors;
 public final class RetryRules {
     public static final int MAX_TRACE_ATTEMPTS = 3;
     private static final int MAX_ATTEMPTS = 6;
+    /** A message that few workflows send can be in every trace by chance. See journal/intermittent-messages.md. */
+    private static final int MAX_MESSAGE_MISSES = 48;
 
     /** {@code isErased} tells whether a host of the attempt's cell has exited since. */
     public record Outcome(Experiment experiment, Status status, boolean isErased, boolean isBatched) {
@@ -29,10 +31,10 @@ public final class RetryRules {
 
     /** Returns whether attempts with {@code statuses} leave {@code job} in need of another. */
     public static boolean needsAttempt(Job job, List<Status> statuses) {
-        if (!isOpen(statuses)) {
+        if (!isOpen(job.experiment(), job.required(), statuses)) {
             return false;
         }
-        // A pass does not need a message that may not recur, but it gets as many chances as one that must.
+        // A pass does not need a message that may not recur, but it gets more chances than another optional point.
         List<Injection> injections = job.experiment().injections();
         boolean hasMissedMessage = statuses.contains(Status.POINT_NOT_REACHED)
                 && injections.getFirst().point().kind().isMessage()
@@ -44,7 +46,7 @@ public final class RetryRules {
     }
 
     /** Lists the {@link SurvivedFaults} that landed, but only on hosts that were restarted later. */
-    public static List<Experiment> listRestagings(List<Outcome> outcomes) {
+    public static List<Experiment> listRestagings(List<Outcome> outcomes, Set<Experiment> requiredExperiments) {
         Map<Experiment, List<Status>> survivingStatuses = groupStatuses(
                 outcomes.stream().filter(outcome -> !outcome.isErased()).toList());
         return outcomes.stream()
@@ -52,7 +54,10 @@ public final class RetryRules {
                 .map(Outcome::experiment)
                 .filter(SurvivedFaults::containsExperiment)
                 .distinct()
-                .filter(experiment -> isOpen(survivingStatuses.getOrDefault(experiment, List.of())))
+                .filter(experiment -> isOpen(
+                        experiment,
+                        requiredExperiments.contains(experiment),
+                        survivingStatuses.getOrDefault(experiment, List.of())))
                 .toList();
     }
 
@@ -97,9 +102,14 @@ public final class RetryRules {
         return batches;
     }
 
-    private static boolean isOpen(List<Status> statuses) {
+    /** The misses of a required experiment that begins at a message have a limit of their own. */
+    private static boolean isOpen(Experiment experiment, boolean isRequired, List<Status> statuses) {
+        boolean needsMessage =
+                isRequired && experiment.injections().getFirst().point().kind().isMessage();
+        int missCount = needsMessage ? Collections.frequency(statuses, Status.POINT_NOT_REACHED) : 0;
         return !statuses.contains(Status.LANDED)
                 && Collections.frequency(statuses, Status.INAPPLICABLE) < ExperimentAttempt.MIN_INAPPLICABLE_COUNT
-                && statuses.size() < MAX_ATTEMPTS;
+                && statuses.size() - missCount < MAX_ATTEMPTS
+                && missCount < MAX_MESSAGE_MISSES;
     }
 }

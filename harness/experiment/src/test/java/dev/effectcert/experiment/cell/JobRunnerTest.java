@@ -147,6 +147,8 @@ class JobRunnerTest {
         "POINT_NOT_REACHED, true, GATE, 6",
         "POINT_NOT_REACHED, false, GATE, 2",
         "POINT_NOT_REACHED, false, REPLY, 6",
+        "POINT_NOT_REACHED, true, REPLY, 48",
+        "ACTION_NOT_APPLIED, true, REPLY, 6",
         "ACTION_NOT_APPLIED, true, GATE, 6",
         "ACTION_NOT_APPLIED, false, REPLY, 2"
     })
@@ -238,6 +240,19 @@ class JobRunnerTest {
         runner.runJob(RESET);
         runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
         cell.status = status;
+
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.restaged).hasSize(expectedAttemptCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 48", "false, 6"})
+    void shouldRestageARequiredFaultUntilItsMessageComes(boolean isRequired, int expectedAttemptCount) {
+        Point message = new Point(Point.Kind.REPLY, 0, "CLAIM ?", Point.Filter.ANY);
+        runner.runJob(createJob(message, ActionKind.PAUSE_HOST, isRequired));
+        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+        cell.status = Status.POINT_NOT_REACHED;
 
         runner.finishJobs(Runnable::run);
 
