@@ -16,9 +16,19 @@ Each row was committed before any fix for it.
 | `aborted-claim-transaction` | 1 | fail | fail | unjustified-repeat | 299 | 240 |
 | `correct-late-marker` | 1 | pass | **runner_blocked** | experiment-disturbed | 0 | 659 |
 | `correct-local-outbox` | 1 | pass | pass |  | 0 | 592 |
+| `correct-push-heartbeats` | 1 | pass | pass |  | 754 | 1056 |
+| `correct-push-outbox` | 1 | pass | pass |  | 0 | 677 |
+| `correct-read-replica` | 1 | pass | pass |  | 826 | 776 |
+| `correct-release-on-refusal` | 1 | pass | pass |  | 826 | 564 |
 | `fsync-before-flush` | 1 | fail | fail | repeated-effect | 0 | 120 |
 | `ignored-wait-count` | 1 | fail | fail | repeated-effect | 0 | 206 |
 | `periodic-fsync` | 1 | fail | fail | unjustified-repeat | 62 | 78 |
 | `pipeline-error-as-success` | 1 | fail | fail | repeated-effect | 0 | 391 |
 | `push-local-heartbeat-table` | 1 | fail | fail | unjustified-repeat | 312 | 699 |
 | `push-local-submission-set` | 1 | fail | fail | repeated-effect | 0 | 28 |
+| `push-timeout-reassignment` | 1 | fail | fail | unjustified-repeat | 312 | 523 |
+| `recycled-lock-connection` | 1 | fail | fail | unjustified-repeat | 25 | 95 |
+| `refusal-ends-workflow` | 1 | fail | fail | lost-effect | 811 | 583 |
+| `renewal-refusal-release` | 1 | fail | fail | unjustified-repeat | 302 | 149 |
+| `replica-lease-scan` | 1 | fail | fail | unjustified-repeat | 48 | 211 |
+| `replica-start-check` | 1 | fail | fail | unjustified-repeat | 124 | 185 |
