@@ -26,7 +26,7 @@ final class LoadPacer implements CallListener {
     private static final int THRESHOLDS_PER_INTERVAL = 3;
     private static final double MAX_DELAYED_SHARE = 0.05;
     private static final double DECREASE_FACTOR = 0.7;
-    private static final double INITIAL_INCREASE_FACTOR = 1.5;
+    private static final double FAST_INCREASE_FACTOR = 1.5;
     private static final double INCREASE_FACTOR = 1.1;
 
     /** Faults leave doubt about further steps, and a certification needs 95% without any. */
@@ -40,17 +40,21 @@ final class LoadPacer implements CallListener {
     private final LongSupplier clockNs;
     private final long delayThresholdNs;
     private final int minLimit;
+    private final int initialLimit;
     private final int maxLimit;
     private final Map<CallClass, Long> minLatenciesNs = new HashMap<>();
 
     private double limit;
-    private double increaseFactor = INITIAL_INCREASE_FACTOR;
+    /** The limit at the last decrease that the load itself may have caused, or 0. */
+    private double congestedLimit;
+
     private int inFlightCount;
     private long intervalStartNs;
     private int callCount;
     private int delayedCallCount;
     private int completionCount;
     private boolean hasReachedLimit;
+    private boolean isWarmingUp = true;
     /** The sum over the intervals of their noisy shares less the target. */
     private double accumulatedExcess;
 
@@ -69,7 +73,8 @@ final class LoadPacer implements CallListener {
         maxLimit = hostCount * maxWorkflowsPerHost;
         // With half of the hosts idle, the load is no longer what delays them.
         minLimit = Math.min(maxLimit, Math.max(MIN_LIMIT, hostCount / 2));
-        limit = Math.min(maxLimit, 2 * minLimit);
+        initialLimit = Math.min(maxLimit, 2 * minLimit);
+        limit = initialLimit;
         intervalStartNs = clockNs.getAsLong();
     }
 
@@ -123,14 +128,22 @@ final class LoadPacer implements CallListener {
 
     private void adjustLimit() {
         double excessShare = Math.min(MAX_COUNTED_NOISY_SHARE, noiseMeter.getAsDouble()) - TARGET_NOISY_SHARE;
-        accumulatedExcess = Math.clamp(accumulatedExcess + excessShare, -MAX_COUNTED_NOISY_SHARE, MAX_EXCESS);
+        // Until the limit has first grown, delays come from code that is still being compiled, and touch few steps.
+        isWarmingUp &= limit <= initialLimit;
+        accumulatedExcess = Math.clamp(
+                accumulatedExcess + excessShare,
+                -MAX_COUNTED_NOISY_SHARE,
+                isWarmingUp ? TARGET_NOISY_SHARE : MAX_EXCESS);
         if (delayedCallCount > MAX_DELAYED_SHARE * callCount || (excessShare > 0 && accumulatedExcess > 0)) {
             // Otherwise the previous decrease has not yet taken effect.
             if (inFlightCount < limit + 1) {
+                congestedLimit = isWarmingUp ? 0 : limit;
                 limit = Math.max(minLimit, limit * DECREASE_FACTOR);
-                increaseFactor = INCREASE_FACTOR;
             }
         } else if (excessShare <= 0 && accumulatedExcess <= 0 && hasReachedLimit) {
+            // Well beyond the last congestion, that says nothing about the next one.
+            double increaseFactor =
+                    limit > congestedLimit * FAST_INCREASE_FACTOR ? FAST_INCREASE_FACTOR : INCREASE_FACTOR;
             // A limit that was never reached is untested, and would admit a burst after the next delay. Only
             // completions can undo an increase, so it is no faster than they are.
             limit = Math.min(maxLimit, Math.min(limit * increaseFactor, limit + completionCount));

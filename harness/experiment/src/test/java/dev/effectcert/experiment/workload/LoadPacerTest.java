@@ -63,6 +63,24 @@ class LoadPacerTest {
     }
 
     @Test
+    void shouldGrowAtFullSpeedAfterTheNoiseOfAColdStart() {
+        noisyShare = 1;
+        assertThat(runIntervals(10, _ -> 1)).endsWith(HOST_COUNT / 2);
+
+        noisyShare = 0;
+        assertThat(runIntervals(11, _ -> 1)).endsWith(MAX_IN_FLIGHT);
+    }
+
+    @Test
+    void shouldGrowSlowlyOnlyNearTheLastCongestion() {
+        assertThat(runIntervals(3, _ -> 1)).endsWith(300);
+        assertThat(runIntervals(1, _ -> 500)).containsExactly(450);
+
+        assertThat(runIntervals(12, _ -> 1))
+                .containsExactly(315, 347, 382, 420, 462, 508, 559, 614, 676, 1013, 1520, 2279);
+    }
+
+    @Test
     void shouldNotRaiseALimitThatWasNeverReached() {
         for (int interval = 0; interval < 10; interval++) {
             endInterval(1);
@@ -112,6 +130,7 @@ class LoadPacerTest {
 
     @Test
     void shouldRecoverAfterLastingNoise() {
+        runIntervals(10, _ -> 1);
         noisyShare = 1;
         assertThat(runIntervals(200, _ -> 1)).endsWith(HOST_COUNT / 2);
 
