@@ -1,5 +1,7 @@
 package dev.effectcert.lab.archive;
 
+import java.time.Instant;
+import java.nio.file.attribute.FileTime;
 import dev.effectcert.protocol.config.FieldChecks;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +23,9 @@ import org.apache.commons.io.output.TaggedOutputStream;
  * through one. Confined to one thread.
  */
 final class EntryWriter {
+    /** A JVM ignores the AOT cache of a build unless each jar has the modification time that it had in training. */
+    private static final FileTime BUILD_FILE_TIME = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
+
     private static final int MAX_NAME_BYTES = 255;
 
     record Limits(long bytes, int entries, int pathBytes, boolean allowsLinks) {}
@@ -53,6 +58,9 @@ final class EntryWriter {
         }
         require(content.read() < 0, name, "exceeds the limit of " + limits.bytes() + " extracted bytes");
         setPermissions(file, (mode & 0100) != 0);
+        if (limits.allowsLinks()) {
+            Files.setLastModifiedTime(file, BUILD_FILE_TIME);
+        }
     }
 
     /** Writes a hard link as a copy of the earlier entry {@code sourceName}. */

@@ -11,6 +11,8 @@ if ! command -v initdb >/dev/null; then
   echo "Install it with: apt-get install postgresql" >&2
   exit 127
 fi
+# Debian's psql and pg_isready on PATH are Perl scripts, which take far longer to start than the programs.
+PATH=$(dirname "$(command -v initdb)"):$PATH
 
 as_server_user=()
 if ((EUID == 0)); then
@@ -41,7 +43,9 @@ execute_schema_files() {
 create_cluster() {
   local staging_directory=$EFFECTCERT_DATA_DIRECTORY/staging
   rm -rf "$staging_directory"
-  "${as_server_user[@]}" initdb --username=postgres --auth=reject --encoding=UTF8 --locale=C "$staging_directory" >/dev/null
+  # No fault drops what was written before the first experiment, so its thousand files need no sync.
+  "${as_server_user[@]}" initdb --no-sync --username=postgres --auth=reject --encoding=UTF8 --locale=C \
+    "$staging_directory" >/dev/null
   # Any local user can connect, so the superuser stays unreachable.
   echo "host all engine 127.0.0.1/32 trust" >"$staging_directory/pg_hba.conf"
   printf '%s;\n\n' "CREATE ROLE engine LOGIN" "CREATE DATABASE engine OWNER engine" |
@@ -54,13 +58,16 @@ start_server() {
   [[ -d $cluster_directory ]] || create_cluster "$@"
   # The harness has confirmed that the previous server exited, but its pid may be in use again.
   rm -f "$cluster_directory/postmaster.pid"
-  # A killed server would leak its files in /dev/shm, hence mmap. Queue tables need frequent vacuuming.
+  # Under load, queue tables need frequent vacuuming. In the three hosts' database of a cell, the visits would only cost time.
+  local vacuum_interval=2s
+  ((EFFECTCERT_HOST_COUNT > 3)) || vacuum_interval=1min
+  # A killed server would leak its files in /dev/shm, hence mmap.
   exec "${as_server_user[@]}" postgres -D "$cluster_directory" "${server_options[@]}" \
     -c fsync=on -c synchronous_commit=on \
     -c "max_connections=${EFFECTCERT_BUILT_IN_MAX_CONNECTIONS:-$((100 + 16 * EFFECTCERT_HOST_COUNT))}" \
     -c "shared_buffers=$((128 + 4 * EFFECTCERT_HOST_COUNT))MB" \
     -c dynamic_shared_memory_type=mmap -c max_wal_size=4GB -c jit=off \
-    -c autovacuum_naptime=2s -c autovacuum_vacuum_cost_delay=0
+    -c "autovacuum_naptime=$vacuum_interval" -c autovacuum_vacuum_cost_delay=0
 }
 
 check_readiness() {
