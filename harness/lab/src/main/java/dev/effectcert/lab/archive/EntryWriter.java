@@ -1,7 +1,5 @@
 package dev.effectcert.lab.archive;
 
-import java.time.Instant;
-import java.nio.file.attribute.FileTime;
 import dev.effectcert.protocol.config.FieldChecks;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

@@ -249,7 +249,9 @@ class BuildUploadTest {
         ScratchDirectory.deleteIfExists(directory.resolve("received"));
         ArchiveExtractor.extractStoredBuild(
                 Files.write(directory.resolve("upload"), upload.getAndSet(null)), directory.resolve("received"));
-        assertThat(runScript("find ../received -type f -printf '%Ts\\n'")).as("modification times").containsOnly("946684800");
+        assertThat(runScript("find ../received -type f -printf '%Ts\\n'"))
+                .as("modification times")
+                .containsOnly("946684800");
         return runScript("find ../received -type f -printf '%P\\n' -o -type l -printf '%P -> %l\\n'");
     }
 

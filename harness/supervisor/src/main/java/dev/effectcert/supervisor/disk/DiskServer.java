@@ -13,7 +13,7 @@ import org.apache.commons.io.function.IORunnable;
  *
  * <pre>
  * attach BACKING_DIRECTORY PID DESCRIPTOR PERMISSIONS USER_ID GROUP_ID    returns the index of the new disk
- * sync|hold|release INDEX
+ * sync|flush|hold|release INDEX
  * held INDEX                                                              returns whether a sync waits
  * drop INDEX                                                              returns the number of bytes
  * </pre>
@@ -41,6 +41,7 @@ public final class DiskServer {
         VolatileFileSystem disk = disks.get(Integer.parseInt(words[1]));
         switch (words[0]) {
             case "sync" -> disk.syncWrites();
+            case "flush" -> disk.syncFileSystem();
             case "hold" -> holdSyncs(disk);
             case "release" -> disk.releaseSyncs();
             case "held" -> {

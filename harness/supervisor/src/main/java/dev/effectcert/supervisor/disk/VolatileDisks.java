@@ -2,6 +2,8 @@ package dev.effectcert.supervisor.disk;
 
 import dev.effectcert.supervisor.namespace.HelperProcess;
 import dev.effectcert.supervisor.namespace.NodeNamespace;
+import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ public final class VolatileDisks implements AutoCloseable {
     private static final int MAX_HEAP_MIB = 1024;
 
     private final HelperProcess server;
+    private final Consumer<RuntimeException> failureHandler;
     private final Map<String, Disk> disks = new ConcurrentHashMap<>();
     private volatile boolean isClosed;
 
@@ -27,6 +30,7 @@ public final class VolatileDisks implements AutoCloseable {
 
     /** {@code failureHandler} is told if the server exits, after which every access to a data directory fails. */
     public VolatileDisks(Consumer<RuntimeException> failureHandler) throws IOException {
+        this.failureHandler = failureHandler;
         server = new HelperProcess("the disk server", List.of("/usr/bin/setsid"), DiskServer.class, MAX_HEAP_MIB);
         var _ = server.onExit().thenRunAsync(() -> {
             try {
@@ -48,6 +52,22 @@ public final class VolatileDisks implements AutoCloseable {
                     namespace.mountFuse(mountPoint, mount -> server.sendRequest("attach " + directory + " " + mount));
             disks.put(processName, new Disk(index, namespace, mountPoint));
         }
+    }
+
+    /** Starts {@code spec} so that its calls of sync and syncfs make the writes to the disk of {@code processName} durable. */
+    public ProcessGroup startProcess(String processName, ProcessSpec spec) throws IOException {
+        String request = "flush " + getDisk(processName).index();
+        ProcessGroup group = ProcessGroup.start(SyncLauncher.wrapSpec(spec));
+        Thread.ofPlatform().daemon().name("sync-listener").start(() -> {
+            try {
+                SyncListener.serveCalls(group, () -> sendRequest(request));
+            } catch (IOException e) {
+                failureHandler.accept(convertFailure(e));
+            } catch (UncheckedIOException | CancellationException _) {
+                // The server has exited, which is reported unless it was requested.
+            }
+        });
+        return group;
     }
 
     /** Makes every write so far durable. */

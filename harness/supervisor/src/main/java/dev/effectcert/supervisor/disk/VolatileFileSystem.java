@@ -44,6 +44,21 @@ final class VolatileFileSystem {
         }
     }
 
+    /** Like {@link #syncWrites}, but includes the writes to mappings, which the kernel sends before it discards their pages. */
+    void syncFileSystem() throws IOException {
+        List<Long> openIds;
+        synchronized (this) {
+            openIds = tree.listInodes().stream()
+                    .filter(inode -> inode.openCount > 0)
+                    .map(inode -> inode.id)
+                    .toList();
+        }
+        for (long id : openIds) {
+            device.invalidateInode(id);
+        }
+        syncWrites();
+    }
+
     /** From now on, a sync neither takes effect nor returns, as on a slow disk. */
     synchronized void holdSyncs() {
         holdsSyncs = true;

@@ -29,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
@@ -116,16 +117,6 @@ public final class EngineLauncher implements AutoCloseable {
         return Optional.ofNullable(disks);
     }
 
-    /** Creates all that a start of {@code processName} would need, and starts nothing. */
-    void prepareNode(String processName, NodeNamespace namespace) {
-        awaitImages();
-        try {
-            var _ = createSpec(new EngineCommand(processName, null, List.of(), Map.of(), Map.of()), namespace);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
-        }
-    }
-
     /** Blocks while the build's images are unpacked, which must not count towards a {@code startTimeout}. */
     void awaitImages() {
         try {
@@ -136,9 +127,25 @@ public final class EngineLauncher implements AutoCloseable {
     }
 
     ProcessGroup launchProcess(EngineCommand command, @Nullable NodeNamespace namespace) {
+        VolatileDisks currentDisks = disks;
+        return launchWith(
+                currentDisks == null || namespace == null
+                        ? ProcessGroup::start
+                        : spec -> currentDisks.startProcess(command.processName(), spec),
+                command,
+                namespace);
+    }
+
+    /** A readiness command runs often, and is spared the cost of observing its syncs. */
+    ProcessGroup launchProbe(EngineCommand command, @Nullable NodeNamespace namespace) {
+        return launchWith(ProcessGroup::start, command, namespace);
+    }
+
+    private ProcessGroup launchWith(
+            IOFunction<ProcessSpec, ProcessGroup> starter, EngineCommand command, @Nullable NodeNamespace namespace) {
         ProcessGroup process;
         try {
-            process = ProcessGroup.start(createSpec(command, namespace));
+            process = starter.apply(createSpec(command, namespace));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot launch " + command.processName() + ": " + e.getMessage(), e);
         }

@@ -126,7 +126,7 @@ public final class Service extends Supervisor {
         if (readinessCommand.isEmpty()) {
             return getAddresses().stream().allMatch(this::acceptsConnection);
         }
-        try (ProcessGroup probe = launchProcess(createCommand(readinessCommand))) {
+        try (ProcessGroup probe = launchProbe(createCommand(readinessCommand))) {
             if (Waits.awaitCompletion(probe.onExit(), deadline.getRemainingTime())
                     && Waits.awaitResult(probe.onExit()) == 0) {
                 return true;

@@ -123,8 +123,8 @@ public abstract class Supervisor implements AutoCloseable {
         return "port " + getPort();
     }
 
-    ProcessGroup launchProcess(EngineCommand command) {
-        return launcher.launchProcess(command, node == null ? null : node.namespace());
+    ProcessGroup launchProbe(EngineCommand command) {
+        return launcher.launchProbe(command, node == null ? null : node.namespace());
     }
 
     /** Returns whether the process is ready and under no fault. */
@@ -223,7 +223,8 @@ public abstract class Supervisor implements AutoCloseable {
 
     private Incarnation launchIncarnation(int number) {
         EngineCommand command = prepareStart(number);
-        Incarnation incarnation = new Incarnation(number, command, launchProcess(command), this::losePower);
+        ProcessGroup process = launcher.launchProcess(command, node == null ? null : node.namespace());
+        Incarnation incarnation = new Incarnation(number, command, process, this::losePower);
         current = incarnation;
         tasks.startTask(() -> superviseIncarnation(incarnation));
         return incarnation;

@@ -40,7 +40,16 @@ public final class HelperProcess implements AutoCloseable {
             throws IOException {
         this.name = name;
         List<String> command = new ArrayList<>(entryCommand);
-        command.addAll(List.of(
+        command.addAll(createCommand(mainClass, maxHeapMib));
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().clear();
+        builder.environment().put("LANG", "C.UTF-8");
+        process = builder.start();
+    }
+
+    /** Returns the command of a small JVM with the class path of this one. */
+    public static List<String> createCommand(Class<?> mainClass, int maxHeapMib) {
+        return List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms8m",
                 "-Xmx" + maxHeapMib + "m",
@@ -52,11 +61,7 @@ public final class HelperProcess implements AutoCloseable {
                 // A class from the AOT cache may have no code source.
                 "--class-path",
                 System.getProperty("java.class.path"),
-                mainClass.getName()));
-        ProcessBuilder builder = new ProcessBuilder(command);
-        builder.environment().clear();
-        builder.environment().put("LANG", "C.UTF-8");
-        process = builder.start();
+                mainClass.getName());
     }
 
     /** The main loop of a helper. */

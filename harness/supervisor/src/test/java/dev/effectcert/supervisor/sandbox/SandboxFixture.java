@@ -97,8 +97,11 @@ abstract class SandboxFixture {
         ProcessSpec spec = new ProcessSpec(
                 List.of(command), environment, createDirectory("build"), root.resolve("output"), 10_000);
         NodeDirectories directories = new NodeDirectories(data, logs, root.resolve("data/.scratch/" + name), List.of());
-        return ProcessGroup.start(
-                sandbox.confineProcess(spec, image, new Sandbox.Node(getNamespace(name), directories)));
+        return startProcess(sandbox.confineProcess(spec, image, new Sandbox.Node(getNamespace(name), directories)));
+    }
+
+    ProcessGroup startProcess(ProcessSpec spec) throws IOException {
+        return ProcessGroup.start(spec);
     }
 
     String runScript(String script) throws Exception {

@@ -1,12 +1,12 @@
 package dev.effectcert.supervisor.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.process.ProcessGroup;
+import dev.effectcert.supervisor.process.ProcessSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class VolatileDisksTest extends SandboxFixture {
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
     private VolatileDisks disks;
+    private boolean isMounted;
 
     @BeforeEach
     void startServer() throws IOException {
@@ -75,17 +76,23 @@ class VolatileDisksTest extends SandboxFixture {
         assertThat(runScript("stat -c %s $DATA/file")).isEqualTo(expectedSize + "\n");
     }
 
-    @Test
-    void shouldKeepOnlyTheSyncedWritesToAMapping() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "mapping.force()",
+                "new ProcessBuilder(\"sync\", \"-f\", System.getenv(\"DATA\")).start().waitFor()"
+            })
+    void shouldKeepOnlyTheSyncedWritesToAMapping(String syncStatement) throws Exception {
         Path program = Files.writeString(createDirectory("build").resolve("Map.java"), """
-                void main() throws IOException {
+                void main() throws Exception {
                     var file = new RandomAccessFile(System.getenv("DATA") + "/file", "rw");
                     var mapping = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, 2);
                     mapping.put("ab".getBytes());
-                    mapping.force().put(1, (byte) 'c');
+                    %s;
+                    mapping.put(1, (byte) 'c');
                     Runtime.getRuntime().halt(0);
                 }
-                """);
+                """.formatted(syncStatement));
         mountDisk();
         assertThat(runScript("%s/bin/java %s; cat $DATA/file".formatted(System.getProperty("java.home"), program)))
                 .isEqualTo("ac");
@@ -95,16 +102,33 @@ class VolatileDisksTest extends SandboxFixture {
         assertThat(runScript("cat $DATA/file")).isEqualTo("ab");
     }
 
-    /** The kernel passes syncfs and sync to no FUSE server that lacks a block device. */
-    @Test
-    void knownIssueSyncOfTheWholeFileSystemIsNotSeen() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"sync --file-system $DATA/file, false", "sync --file-system $DATA/file, true", "sync, false"})
+    void shouldKeepTheWritesBeforeASyncOfTheWholeFileSystem(String command, boolean usesSandbox) throws Exception {
+        if (usesSandbox) {
+            openSandbox("{}");
+        }
         mountDisk();
-        runScript("printf text >$DATA/file; sync --file-system $DATA/file");
-        assertThat(disks.dropUnsyncedWrites(NODE)).isPresent();
+        assertThat(runScript("printf kept >$DATA/file; " + command + " && echo synced; printf lost >>$DATA/file"))
+                .isEqualTo("synced\n");
+        // The start of a process is no sync.
+        runScript("true");
 
-        String content = runScript("cat $DATA/file");
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(4);
 
-        assertThatThrownBy(() -> assertThat(content).isEqualTo("text")).isInstanceOf(AssertionError.class);
+        assertThat(runScript("cat $DATA/file")).isEqualTo("kept");
+        assertThat(failure).isNotDone();
+    }
+
+    @Test
+    void shouldStartAProcessAsWithoutAVolatileDisk() throws Exception {
+        // The high digits are the signals that glibc reserves.
+        String script =
+                "env | grep -v ^EFFECTCERT_PROCESS_GROUP= | sort; pwd; ls /proc/self/fd; grep -E 'Sig(Blk|Ign)' /proc/self/status | cut -c1-8,18-";
+        String expected = runScript(script);
+        mountDisk();
+
+        assertThat(runScript(script)).isEqualTo(expected).contains("two  words", "SigBlk");
     }
 
     @Test
@@ -178,5 +202,11 @@ class VolatileDisksTest extends SandboxFixture {
         // The first start creates the mount namespace.
         runScript("true");
         disks.ensureMounted(NODE, getNamespace(NODE), root.resolve("data/process"), root.resolve("backing"));
+        isMounted = true;
+    }
+
+    @Override
+    ProcessGroup startProcess(ProcessSpec spec) throws IOException {
+        return isMounted ? disks.startProcess(NODE, spec) : super.startProcess(spec);
     }
 }
