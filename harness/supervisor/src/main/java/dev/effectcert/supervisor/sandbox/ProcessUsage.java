@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 record ProcessUsage(Path procDirectory) {
     private static final Set<String> RESIDENT_FIELDS = Set.of("RssAnon", "RssShmem", "VmSwap");
     private static final Set<String> PROPORTIONAL_FIELDS = Set.of("Pss_Anon", "Pss_Shmem", "SwapPss");
+    private static final Set<String> MACHINE_FIELDS = Set.of("AnonPages", "Shmem", "SwapTotal");
     private static final int KIB_PER_MIB = 1024;
 
     /**
@@ -28,7 +29,16 @@ record ProcessUsage(Path procDirectory) {
                         .mapToLong(process -> sumStatusFields(process, RESIDENT_FIELDS))
                         .sum()
                 / KIB_PER_MIB;
+        // The shared buffers of a database count once for each of its hundreds of processes, but only once for the
+        // machine.
+        upperBoundMib = Math.min(upperBoundMib, measureMachineMemoryMib());
         return upperBoundMib <= limitMib ? upperBoundMib : measureExactMemoryMib();
+    }
+
+    private static long measureMachineMemoryMib() {
+        return readText(Path.of("/proc/meminfo"))
+                .map(text -> (sumFields(text, MACHINE_FIELDS) - sumFields(text, Set.of("SwapFree"))) / KIB_PER_MIB)
+                .orElse(Long.MAX_VALUE);
     }
 
     long measureExactMemoryMib() {
@@ -36,9 +46,16 @@ record ProcessUsage(Path procDirectory) {
     }
 
     long countThreads() {
-        return listProcesses()
-                .mapToLong(process -> sumStatusFields(process, Set.of("Threads")))
-                .sum();
+        return listProcesses().mapToLong(ProcessUsage::countThreads).sum();
+    }
+
+    /** The directory has a link for each thread, besides the usual two. That is far cheaper to read than the status. */
+    private static long countThreads(Path process) {
+        try {
+            return (int) Files.getAttribute(process.resolve("task"), "unix:nlink") - 2L;
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     long countOpenFiles() {
@@ -86,22 +103,33 @@ record ProcessUsage(Path procDirectory) {
     }
 
     private static long measureProportionalKib(Path process) {
-        return sumFields(process.resolve("smaps_rollup"), PROPORTIONAL_FIELDS)
+        return readText(process.resolve("smaps_rollup"))
+                .map(text -> sumFields(text, PROPORTIONAL_FIELDS))
                 .orElseGet(() -> sumStatusFields(process, RESIDENT_FIELDS));
     }
 
     private static long sumStatusFields(Path process, Set<String> names) {
-        return sumFields(process.resolve("status"), names).orElse(0L);
+        return readText(process.resolve("status"))
+                .map(text -> sumFields(text, names))
+                .orElse(0L);
     }
 
-    /** Parses lines such as {@code "RssAnon: 12 kB"}. The result is empty if {@code file} is missing or unreadable. */
-    private static Optional<Long> sumFields(Path file, Set<String> names) {
+    /** Parses lines such as {@code "RssAnon: 12 kB"}, other than the first. The kernel escapes a line break in a process's name. */
+    private static long sumFields(String text, Set<String> names) {
+        long sum = 0;
+        for (String name : names) {
+            int index = text.indexOf("\n" + name + ":");
+            if (index >= 0) {
+                String value = text.substring(index + name.length() + 2, text.indexOf(" kB", index));
+                sum += Long.parseLong(value.strip());
+            }
+        }
+        return sum;
+    }
+
+    private static Optional<String> readText(Path file) {
         try {
-            return Optional.of(Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
-                    .map(line -> line.split(":", 2))
-                    .filter(field -> field.length == 2 && names.contains(field[0]))
-                    .mapToLong(field -> Long.parseLong("0" + field[1].replaceAll("\\D", "")))
-                    .sum());
+            return Optional.of(Files.readString(file, StandardCharsets.ISO_8859_1));
         } catch (IOException _) {
             return Optional.empty();
         }
