@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpGateway implements Gateway {
     private static final long SAMPLE_PERIOD_MS = 1000;
+    /** Each batch costs three syncs, and an agent has hundreds of cells whose events come one at a time. */
+    private static final Duration CELL_EVENT_DELAY = Duration.ofMillis(250);
 
     /** Opens the writer of {@code lane} on the event loop of {@code context}. */
     public interface WriterFactory {
@@ -71,8 +73,9 @@ public final class HttpGateway implements Gateway {
                 () -> VertxRuntime.createVertx(
                         config.run().laneCount() + (isLaneShared ? config.connectionLoopCount() : 0)));
         sequencer = new Sequencer(config.agent(), config.plan());
+        Duration maxEventDelay = config.run().hasMainDeployment() ? Duration.ZERO : CELL_EVENT_DELAY;
         List<Lane> lanes = IntStream.range(0, config.run().laneCount())
-                .mapToObj(index -> openLane(writers, index))
+                .mapToObj(index -> openLane(writers, index, maxEventDelay))
                 .toList();
         List<ConnectionLoop> connectionLoops = IntStream.range(0, config.connectionLoopCount())
                 .mapToObj(index -> lanes.get(index % lanes.size()))
@@ -302,10 +305,10 @@ public final class HttpGateway implements Gateway {
         return tenants.stream().anyMatch(tenant -> !tenant.getPartitions().isEmpty());
     }
 
-    private Lane openLane(WriterFactory writers, int index) {
+    private Lane openLane(WriterFactory writers, int index, Duration maxEventDelay) {
         ContextInternal context = vertx.createEventLoopContext();
         return CompletableFuture.supplyAsync(
-                        () -> new Lane(writers.openWriter(context, index), context.nettyEventLoop()),
+                        () -> new Lane(writers.openWriter(context, index), context.nettyEventLoop(), maxEventDelay),
                         task -> context.runOnContext(_ -> task.run()))
                 .join();
     }

@@ -2,15 +2,18 @@ package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.TimerAlignment;
 import dev.effectcert.witness.writer.EvidenceWriter;
 import dev.effectcert.witness.writer.RecordGroup;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A writer on an event loop of its own. Several {@link ConnectionLoop}s share it, so that their records share a batch
@@ -22,14 +25,24 @@ final class Lane {
     private final EvidenceWriter writer;
     private final EventLoop eventLoop;
     private final List<Runnable> drainHandlers = new CopyOnWriteArrayList<>();
+    private final Duration maxEventDelay;
+
+    /** Guarded by this. */
+    private List<EvidenceRecord> deferredEvents = new ArrayList<>();
+
     // These four belong to the event loop.
     private final List<CompletableFuture<Void>> shardAppends = new ArrayList<>();
     private final Deque<Flush> flushes = new ArrayDeque<>();
     private long appendedCount;
     private long durableCount;
 
-    /** Must be called on {@code eventLoop}, to which {@code writer} is confined. */
-    Lane(EvidenceWriter writer, EventLoop eventLoop) {
+    /**
+     * Must be called on {@code eventLoop}, to which {@code writer} is confined.
+     *
+     * @param maxEventDelay how long an event, for which no ack waits, may wait to share the batch of later records
+     */
+    Lane(EvidenceWriter writer, EventLoop eventLoop, Duration maxEventDelay) {
+        this.maxEventDelay = maxEventDelay;
         this.writer = writer;
         this.eventLoop = eventLoop;
         writer.setDrainHandler(() -> drainHandlers.forEach(Runnable::run));
@@ -51,8 +64,18 @@ final class Lane {
         drainHandlers.add(handler);
     }
 
-    void appendRecord(EvidenceRecord record) {
-        submitTask(() -> writer.append(record, countAppend(() -> {})));
+    synchronized void appendRecord(EvidenceRecord record) {
+        deferredEvents.add(record);
+        if (maxEventDelay.isZero()) {
+            submitEvents();
+        } else if (deferredEvents.size() == 1) {
+            Duration delay = TimerAlignment.alignDelay(Duration.ZERO, maxEventDelay);
+            ShutdownGuard.submitTask(
+                    task -> {
+                        var _ = eventLoop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+                    },
+                    this::submitEvents);
+        }
     }
 
     void appendGroup(RecordGroup group, Runnable onDurable) {
@@ -89,6 +112,7 @@ final class Lane {
     }
 
     CompletableFuture<List<StreamSeal>> sealStreams() {
+        submitEvents();
         return CompletableFuture.completedFuture(writer).thenComposeAsync(EvidenceWriter::seal, eventLoop);
     }
 
@@ -96,8 +120,22 @@ final class Lane {
         return CompletableFuture.runAsync(writer::close, eventLoop);
     }
 
-    private void submitTask(Runnable task) {
-        ShutdownGuard.submitTask(eventLoop, task);
+    /** Each earlier event precedes {@code task}, so no ack is sent before the events that it follows are stored. */
+    private synchronized void submitTask(Runnable task) {
+        List<EvidenceRecord> events = deferredEvents.isEmpty() ? List.of() : deferredEvents;
+        if (!events.isEmpty()) {
+            deferredEvents = new ArrayList<>();
+        }
+        ShutdownGuard.submitTask(eventLoop, () -> {
+            events.forEach(event -> writer.append(event, countAppend(() -> {})));
+            task.run();
+        });
+    }
+
+    private synchronized void submitEvents() {
+        if (!deferredEvents.isEmpty()) {
+            submitTask(() -> {});
+        }
     }
 
     /** Returns the callback of an append for which later flushes wait. */
