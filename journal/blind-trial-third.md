@@ -20,6 +20,7 @@ Each row was committed before any fix for it.
 | `correct-push-outbox` | 1 | pass | pass |  | 0 | 677 |
 | `correct-read-replica` | 1 | pass | pass |  | 826 | 776 |
 | `correct-release-on-refusal` | 1 | pass | pass |  | 826 | 564 |
+| `correct-sentinel-checkpoints` | 1 | pass | **fail** | unjustified-repeat | 109 | 609 |
 | `fsync-before-flush` | 1 | fail | fail | repeated-effect | 0 | 120 |
 | `ignored-wait-count` | 1 | fail | fail | repeated-effect | 0 | 206 |
 | `periodic-fsync` | 1 | fail | fail | unjustified-repeat | 62 | 78 |
@@ -32,3 +33,7 @@ Each row was committed before any fix for it.
 | `renewal-refusal-release` | 1 | fail | fail | unjustified-repeat | 302 | 149 |
 | `replica-lease-scan` | 1 | fail | fail | unjustified-repeat | 48 | 211 |
 | `replica-start-check` | 1 | fail | fail | unjustified-repeat | 124 | 185 |
+| `signal-wakes-running-step` | 1 | fail | fail | unjustified-repeat | 299 | 224 |
+| `unconfirmed-checkpoints` | 1 | fail | fail | unjustified-repeat | 40 | 158 |
+| `unsynced-directory` | 1 | fail | **pass** |  | 0 | 434 |
+| `upgrade-lock-key` | 1 | fail | fail | unjustified-repeat | 0 | 41 |
