@@ -6,6 +6,8 @@ capabilities: [step-retries, timers, schedules]
 timings:
   # A lock lasts 30 s, and is renewed when it is 7.5 to 15 s old.
   takeoverTimeout: 15s
+  # A worker times its renewals by its wall clock.
+  clockSkewTolerance: 5s
   recoveryDeadline: 36s
   ackTimeout: 1s
   # The lock, and two checks for stalled jobs.
