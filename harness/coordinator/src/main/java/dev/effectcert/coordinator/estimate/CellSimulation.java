@@ -25,6 +25,8 @@ final class CellSimulation {
     private final Set<String> followUpIds = new HashSet<>();
     private double tracesEndTime;
     private double endTime;
+    private int roundCount;
+    private double roundSeconds;
 
     /** {@code durationRatios} gives the ratio of an item's expected duration to its planned one. */
     CellSimulation(RunModel model, ToDoubleFunction<WorkItem> durationRatios) {
@@ -76,7 +78,10 @@ final class CellSimulation {
                 runRound(work, time);
             }
         }
-        return endTime;
+        // Durations scatter and attempts are repeated, so the last of many cells ends about a round later than the
+        // mean.
+        return endTime
+                + (roundCount == 0 ? 0 : roundSeconds / roundCount) * Math.min(1, roundCount / (double) cells.size());
     }
 
     private void addItem(WorkItem item, double readyTime) {
@@ -98,6 +103,8 @@ final class CellSimulation {
     private void runRound(Work work, double time) {
         Cell cell = cells.remove();
         double seconds = estimateRound(work.item());
+        roundCount++;
+        roundSeconds += seconds;
         Cell next = new Cell(
                 Math.max(cell.freeTime(), time) + seconds,
                 cell.restagingSeconds() + (model.getDurations().isRestaged(work.item()) ? seconds : 0));

@@ -1,7 +1,5 @@
 package dev.effectcert.coordinator.estimate;
 
-import static dev.effectcert.coordinator.estimate.PlannedDurations.toSeconds;
-
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.Phase;
@@ -37,6 +35,7 @@ public final class RemainingTimeEstimator {
 
     private final RunModel model;
     private final ItemTimer timer;
+    private final QuietTimer quiet;
     private double slotCount;
     private int peakWorkingCount;
     private double peakTime;
@@ -50,6 +49,7 @@ public final class RemainingTimeEstimator {
     public RemainingTimeEstimator(RunModel model) {
         this.model = model;
         timer = new ItemTimer(model.getDurations());
+        quiet = new QuietTimer(model.getPlan());
         slotCount = model.estimateSlotCount();
     }
 
@@ -65,11 +65,9 @@ public final class RemainingTimeEstimator {
             timer.updateDurationRatios(now);
             measureSlots(state, cells, interval, now);
             measureLoad(state, interval, now);
-            Duration totalQuiet = model.getPlan().getTotalQuiet();
-            Duration quiet = state.quietRemaining() == null ? totalQuiet : state.quietRemaining();
-            // Quiet accrues only once the restaging has ended.
-            double work = quiet.compareTo(totalQuiet) < 0 ? 0 : estimateWork(state, cells, now);
-            remainingTime = Duration.ofSeconds(Math.round(work + toSeconds(quiet) + model.estimateJudging()));
+            quiet.observeTasks(state.tasks(), state.quietRemaining(), now);
+            double work = quiet.hasBegun(now) ? 0 : estimateWork(state, cells, now);
+            remainingTime = Duration.ofSeconds(Math.round(work + quiet.estimateRest(now) + model.estimateJudging()));
         }
         return remainingTime;
     }

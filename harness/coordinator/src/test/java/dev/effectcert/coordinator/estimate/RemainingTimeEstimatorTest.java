@@ -68,6 +68,20 @@ class RemainingTimeEstimatorTest {
         assertThat(estimateSeconds(state, 0)).isBetween(7L, 9L);
     }
 
+    @Test
+    void shouldExpectASecondWindowOnceTheMainTaskHasNeededOne() {
+        TaskRecord main = new TaskRecord(
+                new TaskId("run", 0),
+                List.of(),
+                TaskRecord.State.DRAINING,
+                List.of(new TaskRecord.Attempt(new WorkItem("main", 1), REPORT, null)),
+                List.of());
+        RunState state = new RunState(Phase.HEALING, plan.getStepCount(), List.of(), List.of(main), null);
+
+        assertThat(estimateSeconds(state, 0)).isBetween(15L, 17L);
+        assertThat(estimateSeconds(state, 19)).isBetween(20L, 22L);
+    }
+
     /** The engine takes {@code durationRatio} times the planned durations, and the run gets {@code cellCount} cells. */
     @ParameterizedTest
     @CsvSource({"1, 4", "3, 12", "0.5, 3"})
