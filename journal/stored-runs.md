@@ -40,6 +40,28 @@ rate was 10,000 effects a second, not 30,000. The two changes were not measured 
 Each number is one run. The lab with stored runs is not really faster than the empty one: its JVMs had 40 s more to warm up, and the other load varied. So these runs show that the collapse is gone, but
 cannot confirm the target of a p99 within 20% of an empty lab's. That needs three alternating runs on a quiet machine.
 
+## A restart
+
+With 528,000 streams in 1.6 million files, a witness [needed four minutes](where-the-time-goes.md#stored-runs) to become current. Two things take that time. Until it has loaded its inventory it cannot vote,
+so the shard has no spare replica. Then the first scrub reads every stream, for at least 82 s at its pace, but the replica votes meanwhile.
+
+| Option | Result |
+|---|---|
+| Pack a finished run into one file | Not built. It is the only way to fewer files, but the witness does not know which tasks form a run, and repair in place, deletion and old disks would all need a second format |
+| A stored index of the complete streams | Not built. It could claim a stream that a partial restore has truncated, and would save only the remaining 9 s |
+| List the directory once instead of four times, unsorted; read 4 KiB of a stream instead of 1 MiB; load 16 streams at once | Chosen. The format is unchanged, so the disks of all releases open as before |
+| A faster first scrub | Not tried. With a year's 1 TB, its 100 MiB/s take three hours whatever the number of files |
+
+Reading the code showed a second cost: the deletion of each task listed the whole directory. It now deletes the files of the streams that the replica knows.
+
+A throwaway driver called `StreamFiles` on 2,000 streams of 200 kB with 263 hard links each. Old and new alternated on 4 busy cores, with a warm page cache, so a start after a reboot is slower.
+The three changes to the start were not measured apart, and the time until `current` was not measured again.
+
+| | Old | New |
+|---|---|---|
+| Loading the inventory | 48.2 s, 40.9 s | 10.2 s, 7.9 s |
+| Deleting one of a run's 264 tasks | 4.4 s, 3.6 s | 12 ms, 9 ms |
+
 ## What still grows
 
 Start-up opens every stream, each stream has an object on the heap and two files in one directory, and later scrubs read 5 streams a second. A hundred times as many streams will need a finished run packed into one file.

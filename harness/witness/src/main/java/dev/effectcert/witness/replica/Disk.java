@@ -2,7 +2,9 @@ package dev.effectcert.witness.replica;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.function.IOFunction;
 
 /** One directory of files, with blocking calls. The simulation substitutes one that loses unsynced writes. */
 public interface Disk {
@@ -17,6 +19,15 @@ public interface Disk {
     void deleteFile(String name) throws IOException;
 
     void syncDirectory() throws IOException;
+
+    /** Applies {@code task} to each of {@code names}, perhaps concurrently, and returns the results in their order. */
+    default <T> List<T> mapFiles(List<String> names, IOFunction<String, T> task) throws IOException {
+        List<T> results = new ArrayList<>();
+        for (String name : names) {
+            results.add(task.apply(name));
+        }
+        return results;
+    }
 
     interface WritableFile extends Closeable {
         long getSize() throws IOException;

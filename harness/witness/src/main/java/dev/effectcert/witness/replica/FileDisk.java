@@ -5,6 +5,7 @@ import static dev.effectcert.evidence.stream.FileSync.syncPath;
 import dev.effectcert.evidence.stream.FileSync;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -16,14 +17,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOFunction;
 
 /** A replica's data directory, locked against a second process. Thread-safe. */
 public final class FileDisk implements Disk, Closeable {
     private static final String FORMAT = "effectcert-witness 1";
     // The registry may share the disk, and must be able to record the purge that frees it.
     private static final long RESERVED_BYTES = 64 << 20;
+    // After a reboot each file costs several reads in sequence, and a disk serves many at once.
+    private static final int READ_CONCURRENCY = 16;
 
     private final Path streamDirectory;
     private final FileChannel lockFile;
@@ -58,9 +63,7 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public List<String> listFiles() throws IOException {
         try (Stream<Path> files = Files.list(streamDirectory)) {
-            return files.map(file -> streamDirectory.relativize(file).toString())
-                    .sorted()
-                    .toList();
+            return files.map(file -> String.valueOf(file.getFileName())).toList();
         }
     }
 
@@ -86,6 +89,17 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void syncDirectory() throws IOException {
         syncPath(streamDirectory);
+    }
+
+    @Override
+    public <T> List<T> mapFiles(List<String> names, IOFunction<String, T> task) throws IOException {
+        try (ForkJoinPool pool = new ForkJoinPool(READ_CONCURRENCY)) {
+            return pool.submit(
+                            () -> names.parallelStream().map(task.asFunction()).toList())
+                    .join();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 
     @Override

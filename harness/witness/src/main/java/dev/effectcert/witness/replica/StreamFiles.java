@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,6 +27,8 @@ final class StreamFiles {
     private static final String FENCE_SUFFIX = ".fenced";
     private static final String COMPLETION_SUFFIX = ".complete";
     private static final String TOMBSTONE_SUFFIX = ".deleted";
+    // The first batch of a stream has only the first few records.
+    private static final int FIRST_READ_BYTES = 4 << 10;
     private static final int MIN_TARGET_PADDING_BYTES = 256 << 10;
     private static final int MAX_TARGET_PADDING_BYTES = 2 << 20;
     private static final int TARGET_COMMITS_PER_PADDING = 16;
@@ -40,20 +43,20 @@ final class StreamFiles {
 
     /** Finds every valid batch and marker. A stream is listed once for its data and once for its fence. */
     Inventory loadInventory() throws IOException {
-        List<String> deletedRuns = listBaseNames(TOMBSTONE_SUFFIX);
-        deleteStreams(Set.copyOf(deletedRuns));
-        List<StreamState> streams = new ArrayList<>();
-        for (String name : listBaseNames(STREAM_SUFFIX)) {
-            StreamKey key = StreamKey.parse(name);
-            StreamState state = loadCompleteStream(key);
-            if (state == null) {
-                // A killed process leaves unsynced writes in the page cache, where they read like durable ones.
-                writeBatches(key, List.of());
-                state = scanStream(key);
+        List<String> names = disk.listFiles();
+        List<String> deletedRuns = listBaseNames(names, TOMBSTONE_SUFFIX);
+        Set<String> deletedRunIds = Set.copyOf(deletedRuns);
+        List<String> liveNames = new ArrayList<>();
+        for (String name : names) {
+            if (!deletedRunIds.contains(name.substring(0, Math.max(0, name.indexOf('.'))))) {
+                liveNames.add(name);
+            } else if (!name.endsWith(TOMBSTONE_SUFFIX)) {
+                disk.deleteFile(name);
             }
-            streams.add(state);
         }
-        for (String name : listBaseNames(FENCE_SUFFIX)) {
+        List<StreamState> streams =
+                new ArrayList<>(disk.mapFiles(listBaseNames(liveNames, STREAM_SUFFIX), this::loadStream));
+        for (String name : listBaseNames(liveNames, FENCE_SUFFIX)) {
             streams.add(new StreamState(StreamKey.parse(name), StreamState.NO_WRITER, true, List.of()));
         }
         disk.syncDirectory();
@@ -102,9 +105,15 @@ final class StreamFiles {
         }
     }
 
-    int deleteRun(String runId) throws IOException {
+    /** Returns the size of {@code keys}, the streams of the run. A listing of the directory would take seconds in a large lab. */
+    int deleteRun(String runId, Collection<StreamKey> keys) throws IOException {
         writeMarker(runId + TOMBSTONE_SUFFIX);
-        return deleteStreams(Set.of(runId));
+        for (StreamKey key : keys) {
+            for (String suffix : List.of(COMPLETION_SUFFIX, STREAM_SUFFIX, FENCE_SUFFIX)) {
+                disk.deleteFile(key + suffix);
+            }
+        }
+        return keys.size();
     }
 
     /** Returns the valid batches at the start of {@code range}, up to {@link Batch#MAX_BYTES} in all. */
@@ -156,6 +165,17 @@ final class StreamFiles {
         return paddingBytes >= MIN_COMMITS_PER_PADDING * commitBytes ? paddingBytes : 0;
     }
 
+    private StreamState loadStream(String name) throws IOException {
+        StreamKey key = StreamKey.parse(name);
+        StreamState state = loadCompleteStream(key);
+        if (state != null) {
+            return state;
+        }
+        // A killed process leaves unsynced writes in the page cache, where they read like durable ones.
+        writeBatches(key, List.of());
+        return scanStream(key);
+    }
+
     /** Returns null unless the stream needs no scan. Its corruption is then found by reads and by the scrubber. */
     private @Nullable StreamState loadCompleteStream(StreamKey key) throws IOException {
         byte[] completion = disk.readBytes(key + COMPLETION_SUFFIX, 0, Long.BYTES);
@@ -163,7 +183,10 @@ final class StreamFiles {
             return null;
         }
         long endOffset = ByteBuffer.wrap(completion).getLong();
-        Batch firstBatch = findBatch(disk.readBytes(key + STREAM_SUFFIX, 0, Batch.MAX_BYTES), 0, 0);
+        Batch firstBatch = findBatch(disk.readBytes(key + STREAM_SUFFIX, 0, FIRST_READ_BYTES), 0, 0);
+        if (firstBatch == null) {
+            firstBatch = findBatch(disk.readBytes(key + STREAM_SUFFIX, 0, Batch.MAX_BYTES), 0, 0);
+        }
         try (Disk.WritableFile file = disk.openFile(key + STREAM_SUFFIX)) {
             return firstBatch == null || file.getSize() != endOffset
                     ? null
@@ -190,19 +213,8 @@ final class StreamFiles {
         disk.syncDirectory();
     }
 
-    private int deleteStreams(Set<String> runIds) throws IOException {
-        List<String> names = disk.listFiles().stream()
-                .filter(name -> !name.endsWith(TOMBSTONE_SUFFIX)
-                        && runIds.contains(name.substring(0, Math.max(0, name.indexOf('.')))))
-                .toList();
-        for (String name : names) {
-            disk.deleteFile(name);
-        }
-        return names.size();
-    }
-
-    private List<String> listBaseNames(String suffix) throws IOException {
-        return disk.listFiles().stream()
+    private static List<String> listBaseNames(List<String> names, String suffix) {
+        return names.stream()
                 .filter(name -> name.endsWith(suffix))
                 .map(name -> name.substring(0, name.length() - suffix.length()))
                 .toList();

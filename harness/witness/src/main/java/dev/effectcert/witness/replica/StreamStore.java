@@ -4,6 +4,7 @@ import dev.effectcert.witness.rpc.Inventory;
 import dev.effectcert.witness.rpc.StreamKey;
 import dev.effectcert.witness.rpc.StreamState;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,8 @@ final class StreamStore {
     private final Consumer<StreamKey> onDataLoss;
     private final Map<String, Map<StreamKey, StoredStream>> streamsByRun = new LinkedHashMap<>();
     private final Set<String> deletedRuns = new HashSet<>();
+    /** The streams whose deletion is in progress or has failed, for a repeated call. */
+    private final Map<String, List<StreamKey>> undeletedKeysByRun = new HashMap<>();
 
     StreamStore(DiskExecutor disk, ChangeLog changes, Consumer<StreamKey> onDataLoss) {
         this.disk = disk;
@@ -81,8 +84,17 @@ final class StreamStore {
         // A commit in progress would create its file again, so the deletion follows the last commit of each stream.
         CompletableFuture<?>[] lastCommits =
                 listStreams(runId).stream().map(StoredStream::discardStream).toArray(CompletableFuture<?>[]::new);
-        streamsByRun.remove(runId);
-        return CompletableFuture.allOf(lastCommits).thenCompose(_ -> disk.submitTask(files -> files.deleteRun(runId)));
+        Map<StreamKey, StoredStream> streams = streamsByRun.remove(runId);
+        if (streams != null) {
+            undeletedKeysByRun.put(runId, List.copyOf(streams.keySet()));
+        }
+        List<StreamKey> keys = undeletedKeysByRun.getOrDefault(runId, List.of());
+        return CompletableFuture.allOf(lastCommits)
+                .thenCompose(_ -> disk.submitTask(files -> files.deleteRun(runId, keys)))
+                .thenApply(count -> {
+                    undeletedKeysByRun.remove(runId);
+                    return count;
+                });
     }
 
     private void addTombstone(String runId) {
