@@ -125,7 +125,7 @@ It knows that the old agents have ended, and so does not wait for their leases.
 
 A `quick` run on two agents lost the main task and 7 cells to a pause of 28 s, and was then interrupted in its quiet window. The resumed run repeated the main work and 10 of 56 experiments, and passed.
 
-Not done: a main task's services have no machine of their own, unstarted workflows do not move away from a slow agent, and logs are collected only at the end of a run.
+Logs are still collected only at the end of a run. [The load across machines](load-across-machines.md) came later.
 
 ## A slow registry during the load
 
@@ -134,3 +134,29 @@ registry. Now a cell that ended in the load needed a write, the loop waited for 
 
 While a write is pending, the loop now repeats its last stored requests every second, with only their phase limits advanced. They keep their sequence, because a higher one would pass for an answer to orders that were not sent.
 A local run waits a minute for the registry.
+
+## Three wrong answers
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Six losses of one item gave `blocked` as `work-skipped` | The abort makes the other tasks record skipped work, which stood for every omission | If work was skipped, a task was lost, and no task shows a violation or a failure of the engine, the verdict cites that loss. A cause in the record was the alternative, but a lost task cannot write one |
+| Most replays of a large `selftest` got no task within a minute | The timer that detects a dead agent also ran while the agent served other runs. And the limit of one cell, once for each run, had become the agent's | The timer runs only while no responding agent has any task. The shared agent gets a slot for each parallel replay |
+| Crashes of the agent filled its disk | Only the process that opened a workspace deleted its data | An agent deletes all but the logs when it starts |
+
+## What a crash costs on one machine
+
+A cell seals only once its run's queue is empty, it is spent, or it has had 256 items. One crash of the only agent so cost about 1,900 experiments. This was decided by argument, not by measurement.
+
+With a quiet window W, no work is safe until W after it has ended. So any rule still loses the last W of work, and the unsealed main task with its whole load.
+
+| Option | Gain | Cost in every run |
+|---|---|---|
+| Replace each cell after it has worked for a time R | At most R + W of the experiments are lost | A start for each cell and period, and a share W / (R + W) of the cells only waits. Memory, descriptors and idle polling already bound their number |
+| Count the finished experiments of a lost cell | Nothing is lost | None in time, but no window follows them, so a late duplicate is missed (S3) |
+| Let cells outlive their agent | Nothing is lost | The agent is their proxy and their gateway, so its crash is a fault that no record shows |
+| Change nothing | | |
+
+Under `certification` W is 300 s, and the experiments take 220 to 830 s on 32 cores. Replacement saves anything only if R + W is below that, so R is at most about W. Half of the cells would then be waiting, which costs
+hundreds of seconds in each run to save at most 530 s in a run that crashes. The only crashes seen had one cause, which [is fixed](launcher.md#machine-code-in-the-aot-cache).
+
+So nothing changed. The loss is bounded by one repetition of the run's unsealed work, and by 256 items for each cell where a slow machine runs for hours. A second agent halves the cells that one crash loses.
