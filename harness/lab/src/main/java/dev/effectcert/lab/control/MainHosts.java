@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Where the hosts of the runs' main work are. Thread-safe. */
 record MainHosts(TaskStore tasks) {
-    /** Returns the hosts that the run has now or, before its first task, those that it was admitted with. */
+    /** Returns the hosts that the run has now or, before its first task, those that it was admitted with. An agent with only its services has 0. */
     Map<Address, Integer> countHosts(RunRecord run) {
         List<TaskRecord> mainTasks = tasks.listTasks(run.getId()).stream()
                 .filter(TaskRecord::hasMainWork)

@@ -174,9 +174,10 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     /** Lists the agents whose loss would repeat no main work. */
-    Set<String> listAgentsWithoutHosts() {
+    Set<String> listAgentsWithoutMainWork() {
         return listAgents().stream()
-                .filter(agent -> sumUsage(agent).hosts() == 0)
+                .filter(agent -> store.listRunsOnAgents()
+                        .noneMatch(run -> mainHosts.countHosts(run).containsKey(agent.address())))
                 .map(NodeConfig::name)
                 .collect(Collectors.toSet());
     }

@@ -156,7 +156,7 @@ public final class PartitionDetector implements AutoCloseable {
         gainedTargets.removeAll(ownTargets);
         Set<String> lostTargets = new HashSet<>(ownTargets);
         lostTargets.removeAll(standbyTargets);
-        Set<String> idleAgents = nodes.listAgentsWithoutHosts();
+        Set<String> idleAgents = nodes.listAgentsWithoutMainWork();
         boolean reachesMore = lostTargets.isEmpty()
                 ? !gainedTargets.isEmpty()
                 : idleAgents.containsAll(lostTargets) && !idleAgents.containsAll(gainedTargets);

@@ -55,6 +55,9 @@ class NodeMonitorTest extends RegistryFixture {
                     .filteredOn(node -> node.name().equals("cells"))
                     .extracting(NodeStatus::used)
                     .containsExactly(new Capacity(0, 1));
+            assertThat(monitor.listAgentsWithoutMainWork())
+                    .as("a share without hosts is that of the services")
+                    .isEmpty();
             assertThat(monitor.getMaximumPool().agents())
                     .as("while the agent is down")
                     .extracting(agent -> agent.total().hosts())
