@@ -1,0 +1,46 @@
+# The load across machines
+
+**Problem.** DBOS took 928 s on [eight agents](where-the-time-goes.md#eight-agents), and its load was the whole tail. PostgreSQL got a quarter of a machine, since it shared that with 50 hosts, their proxy and the
+sandbox's monitors. Three machines with hosts idled half of the time. And each agent's share of the load was fixed, so one at a quarter of its speed would have made the load four times as long.
+
+## The limit
+
+From that run's profile, an effect costs the store 0.8 ms, the hosts 2.9 ms and their agents up to 1.9 ms. The store's agent must also forward each message, at a guessed 0.3 ms an effect.
+So a store on 8 cores of its own allows about 6,000 effects a second at 80% use, or 330 s. That rate needs about 29 cores for hosts and their agents: four machines.
+
+## Placement
+
+| Question | Options | Chosen |
+|---|---|---|
+| How do the services leave group 0? | Another partition of the plan; a flag in the task | The flag, `hasServiceAgent`. The plan and its digest stay a function of the seed, and the bundle's index tells the judge which agent had each group |
+| Does each member get a machine? | Yes; all share one | One. The holds between members are local to a proxy |
+| How many machines get hosts? | The fewest; all; half of the run's share | Half, as the fewest machines with that many groups each. A machine with a load starts no cell, so it is wasted while the store is the bound. Eight agents give one for the services, four for hosts and three for cells |
+| When do the services get one? | Always; if one is left for cells | The latter, and only for a run with over 100,000 steps in a lab. Two large machines would otherwise give one to a store |
+| May cells start there before the load? | Yes, as before; no | No. The load would wait for their items, of up to 70 s, and they would then poll through all of it |
+
+A later run that fits only with the services' machine waits until that load has ended. Runs that are active together divide the free machines first.
+
+A fault of the services is still anchored at a workflow of group 0, whose agent now signals the anchor. Three things had relied on that being the same agent:
+
+- The choice of a member needs to know who serves the host, which only the host's proxy sees. The signal carries it.
+- The oldest workflows were submitted again after the crash of the services, but only on agent 0. With no hosts there, that check would have vanished. Now every member waits for the crash.
+- Only agent 0 knew that a fault was active, and so suspended its timeouts. Now all ask.
+
+The gauges of the sandbox read two files for each process four times a second. Each now sleeps 20 times its own processor time, up to four intervals. The gain was not measured apart.
+
+## Moving workflows
+
+| Option | Result |
+|---|---|
+| The coordinator moves ranges in its orders | Rejected. Each move would have to be stored before it is sent, and the load would depend on the registry |
+| Each member offers its unstarted workflows to its peers | Rejected. A slow or paused agent is the one that cannot answer |
+| One queue, whose next workflow goes to whoever asks | Rejected. Three quarters of the workflows would leave their planned host in a healthy lab |
+| One queue on the first member, which prefers a member's own workflows | Chosen (`LoadQueue`) |
+
+The queue needs no storage and no coordinator: a task ends with any of its members, and the next attempt has new processes and a new store. So the only hazard is a lost reply, and a request carries its index.
+Workflows with a race or a fault stay with their group, which keeps P4. They are about 1% of the load. A lag of 2% keeps all members near the same position, so faults land at their planned share of the load.
+
+Races, controls and the start of hosts do not move, and neither does a workflow that has started.
+
+The simulation runs the real queue under its faults, and also drops a tenth of the replies. In 200 seeds it moved 3,973 workflows, and 127 tasks had a service agent. Two mutations show that its check can fail.
+`LabLoadTest` pauses an agent with hosts and kills the coordinator during such a load, with the nodes as processes.
