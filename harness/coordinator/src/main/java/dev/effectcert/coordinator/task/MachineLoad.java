@@ -1,7 +1,9 @@
 package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.task.AgentCapacity;
+import dev.effectcert.agent.api.task.WorkItem;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,9 @@ import java.util.Optional;
 
 /** The use of one agent during one pass of the scheduler. */
 final class MachineLoad {
+    // A reserved cell idles until its run's last items, and keeps its memory meanwhile.
+    private static final int CELLS_PER_RESERVED_CELL = 8;
+
     final AgentTable.Machine machine;
 
     /** The cells that have reported their last item and can take another. */
@@ -32,6 +37,7 @@ final class MachineLoad {
     int cellCount;
     int workingCellCount;
     int drainingCellCount;
+    int reservedCellCount;
     int hostCount;
     int mainTaskCount;
 
@@ -81,10 +87,21 @@ final class MachineLoad {
         return openCellCountsByTeam.getOrDefault(team, 0);
     }
 
-    Optional<TaskRecord> findIdleCell(String runId, String cellKind) {
+    private boolean hasRoomForReservation() {
+        return reservedCellCount
+                < Math.min(machine.capacity().slotCount(), machine.capacity().maxTaskCount()) / CELLS_PER_RESERVED_CELL;
+    }
+
+    Optional<TaskRecord> findIdleCell(RunDemand demand, WorkItem item) {
         return idleCells.stream()
-                .filter(cell ->
-                        cell.id().runId().equals(runId) && cell.getCellKind().equals(cellKind))
-                .findFirst();
+                .filter(cell -> cell.id().runId().equals(demand.run.runId())
+                        && cell.getCellKind().equals(item.cellKind()))
+                .filter(cell -> cell.isReserved() ? demand.fitsReservedCell(item) : admitsItem(demand, item))
+                .max(Comparator.comparing(TaskRecord::isReserved));
+    }
+
+    /** Returns whether a cell that is new or not reserved may take {@code item}. */
+    boolean admitsItem(RunDemand demand, WorkItem item) {
+        return !demand.needsReservation(item) || hasRoomForReservation();
     }
 }

@@ -21,6 +21,7 @@ final class RunDemand {
 
     final Map<String, Integer> openCellCountsByKind = new HashMap<>();
     int idleCellCount;
+    int reservedCellCount;
     boolean hasRunningItem;
 
     /** Whether a trace is queued or running, and can still yield items of any kind. */
@@ -28,12 +29,15 @@ final class RunDemand {
 
     private final Map<String, Integer> queuedCountsByKind = new HashMap<>();
 
+    /** The queued items for ordinary cells that may restart their hosts. */
+    private int restartingItemCount;
+
     RunDemand(ScheduledRun run, List<WorkItem> queuedItems) {
         this.run = run;
         for (WorkItem item : queuedItems) {
             if (!item.needsMachines()) {
                 items.add(item);
-                queuedCountsByKind.merge(item.cellKind(), 1, Integer::sum);
+                countQueuedItem(item, 1);
                 hasPendingTrace |= item.isTrace();
             }
         }
@@ -45,8 +49,23 @@ final class RunDemand {
     }
 
     void recordPlacement(WorkItem item) {
-        queuedCountsByKind.merge(item.cellKind(), -1, Integer::sum);
+        countQueuedItem(item, -1);
         addRunningItem(item);
+    }
+
+    /** Returns whether {@code item} would start ahead of items that its cell must then refuse. */
+    boolean needsReservation(WorkItem item) {
+        return (hasPendingTrace || restartingItemCount > 0) && item.reservesCell();
+    }
+
+    /** A reserved cell takes any item once the run has no other cell, for which the machines may have no room. */
+    boolean fitsReservedCell(WorkItem item) {
+        return item.awaitsTraces() || reservedCellCount == openCellCountsByKind.getOrDefault(item.cellKind(), 0);
+    }
+
+    private void countQueuedItem(WorkItem item, int change) {
+        queuedCountsByKind.merge(item.cellKind(), change, Integer::sum);
+        restartingItemCount += item.isOrdinary() && !item.awaitsTraces() ? change : 0;
     }
 
     boolean hasWork() {

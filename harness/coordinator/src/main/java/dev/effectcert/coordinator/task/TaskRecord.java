@@ -66,6 +66,11 @@ public record TaskRecord(
         return state == State.WORKING && attempts.getLast().report() == null;
     }
 
+    /** Returns whether a restart of its hosts would erase a long fault, which would then run again. */
+    boolean isReserved() {
+        return attempts.getLast().item().reservesCell();
+    }
+
     String getCellKind() {
         return attempts.getFirst().item().cellKind();
     }

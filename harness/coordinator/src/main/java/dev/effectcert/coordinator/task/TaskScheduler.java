@@ -137,6 +137,7 @@ final class TaskScheduler {
         }
         if (load != null && isOpen) {
             addOpenCell(demand, load, cell.getCellKind());
+            countReservation(demand, load, cell, 1);
         } else if (load != null) {
             load.cellCount++;
             load.drainingCellCount++;
@@ -147,6 +148,13 @@ final class TaskScheduler {
         load.cellCount++;
         load.openCellCountsByTeam.merge(demand.run.team(), 1, Integer::sum);
         demand.openCellCountsByKind.merge(cellKind, 1, Integer::sum);
+    }
+
+    private static void countReservation(RunDemand demand, MachineLoad load, TaskRecord cell, int change) {
+        if (cell.isReserved()) {
+            demand.reservedCellCount += change;
+            load.reservedCellCount += change;
+        }
     }
 
     private void addWorkingCell(RunDemand demand, TaskMember member) {
@@ -200,6 +208,9 @@ final class TaskScheduler {
             WorkItem item = next.items.poll();
             if (item == null) {
                 remaining.remove(next);
+            } else if (next.needsReservation(item)) {
+                // Without room for a reservation it waits, and runs among the last items.
+                var _ = placeCellItem(next, item);
             } else if (item.awaitsTraces() && next.hasPendingTrace) {
                 next.items.removeIf(WorkItem::awaitsTraces);
             } else if (!placeCellItem(next, item)) {
@@ -212,13 +223,14 @@ final class TaskScheduler {
     private boolean placeCellItem(RunDemand demand, WorkItem item) {
         ScheduledRun run = demand.run;
         Predicate<MachineLoad> hasIdleCell =
-                load -> load.findIdleCell(run.runId(), item.cellKind()).isPresent();
+                load -> load.findIdleCell(demand, item).isPresent();
         boolean sparesMachines = loads.values().stream()
                 .anyMatch(load -> !load.isSparedFromCells && load.machine.isResponding() && load.acceptsRun(run));
         Optional<MachineLoad> selected = loads.values().stream()
                 .filter(load -> load.countFreeSlots(run) > 0)
                 .filter(hasIdleCell.or(load -> !sparesMachines || !load.isSparedFromCells))
-                .filter(hasIdleCell.or(load -> demand.allowsNewCell(item, load.hasRoomForCell())))
+                .filter(hasIdleCell.or(
+                        load -> load.admitsItem(demand, item) && demand.allowsNewCell(item, load.hasRoomForCell())))
                 .max(Comparator.comparing(hasIdleCell::test)
                         .thenComparing(MachineLoad::hasRoomForCell)
                         .thenComparingInt(load -> load.countFreeSlots(run) - load.idleCells.size()));
@@ -226,15 +238,19 @@ final class TaskScheduler {
             return false;
         }
         MachineLoad load = selected.get();
-        Optional<TaskRecord> idleCell = load.findIdleCell(run.runId(), item.cellKind());
+        Optional<TaskRecord> idleCell = load.findIdleCell(demand, item);
+        TaskRecord cell;
         if (idleCell.isPresent()) {
             load.idleCells.remove(idleCell.get());
             demand.idleCellCount--;
-            table.putTask(idleCell.get().withItem(item));
+            countReservation(demand, load, idleCell.get(), -1);
+            cell = idleCell.get().withItem(item);
+            table.putTask(cell);
         } else {
             addOpenCell(demand, load, item.cellKind());
-            table.addTask(run.runId(), List.of(load.machine.member()), item);
+            cell = table.addTask(run.runId(), List.of(load.machine.member()), item);
         }
+        countReservation(demand, load, cell, 1);
         demand.recordPlacement(item);
         addWorkingCell(demand, load.machine.member());
         return true;

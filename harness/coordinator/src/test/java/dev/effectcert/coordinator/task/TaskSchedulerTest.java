@@ -7,6 +7,14 @@ import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.evidence.Phase;
+import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -22,6 +30,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TaskSchedulerTest {
     private static final TaskMember AGENT = new TaskMember("agent", 1);
     private static final WorkItem MAIN = new WorkItem("main", 1);
+    private static final Job CRASH = new Job(
+            new Experiment(
+                    WorkflowShape.TWO_STEPS,
+                    Precondition.NONE,
+                    List.of(new Injection(Point.COMPLETION, ActionKind.CRASH_HOST, Release.AT_ONCE))),
+            false,
+            true);
     private static final WorkReport REPORT = new WorkReport(false, false, List.of());
 
     private final TaskTable table = new TaskTable(new TaskPorts.Records(List.of(), List.of()));
@@ -85,6 +100,47 @@ class TaskSchedulerTest {
 
         assertThat(scheduler.withholdsLoad(table.listUnjudgedTasks().getFirst()))
                 .isEqualTo(isWithheld);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 0", "8, 1", "16, 2"})
+    void shouldStartLongSurvivedFaultsFirstOnAFewCellsThatThenTakeNoRestart(int cellCount, int expectedCount) {
+        capacity = new AgentCapacity(cellCount, cellCount);
+        addRunWithSlowSteps();
+        scheduleItems();
+        assertThat(listRunningCells())
+                .hasSize(cellCount)
+                .filteredOn(TaskRecord::isReserved)
+                .hasSize(expectedCount);
+
+        while (listRunningCells().findAny().isPresent()) {
+            reportCellItems();
+            scheduleItems();
+        }
+
+        assertThat(table.getCoverage("run").queuedItems()).isEmpty();
+        assertThat(table.listUnjudgedTasks())
+                .allSatisfy(cell -> assertThat(cell.attempts())
+                        .map(attempt -> attempt.item().reservesCell())
+                        .isSorted());
+    }
+
+    @Test
+    void shouldGiveAnyItemToAReservedCellThatIsTheLast() {
+        capacity = new AgentCapacity(8, 8);
+        addRunWithSlowSteps();
+        scheduleItems();
+        reportCellItems();
+        table.listUnjudgedTasks().stream()
+                .filter(cell -> !cell.isReserved())
+                .forEach(cell -> table.putTask(cell.withState(TaskRecord.State.DRAINING)));
+
+        for (int pass = 0; pass < 3; pass++) {
+            reportCellItems();
+            scheduleItems();
+        }
+
+        assertThat(listRunningCells()).singleElement().matches(cell -> !cell.isReserved());
     }
 
     @Test
@@ -170,6 +226,29 @@ class TaskSchedulerTest {
         table.putTask(main.withReport(REPORT).withState(TaskRecord.State.DRAINING));
         pass.run();
         assertThat(countRunningCells("run")).isEqualTo(4L * machineCount);
+    }
+
+    private void addRunWithSlowSteps() {
+        Stream<WorkItem> slowSteps = IntStream.range(0, 3)
+                .mapToObj(step -> new Experiment(
+                        new WorkflowShape(3, false, 0, 2, 0),
+                        Precondition.NONE,
+                        List.of(new Injection(
+                                Point.atStep(Point.Kind.GATE, step), ActionKind.HOLD_STEP, Release.COMPLETION))))
+                .map(experiment -> new WorkItem(experiment.computeId(), 0, new Job(experiment, false, true)));
+        List<WorkItem> items = Stream.concat(
+                        slowSteps, IntStream.range(0, 40).mapToObj(index -> new WorkItem("crash-" + index, 0, CRASH)))
+                .toList();
+        table.activateRun(
+                new ScheduledRun(
+                        "run",
+                        "red",
+                        Instant.EPOCH,
+                        items,
+                        List.of(),
+                        ScheduledRun.LoadPolicy.EXCLUSIVE,
+                        Duration.ofHours(1)),
+                0);
     }
 
     private void addRun(String runId, String team, ScheduledRun.LoadPolicy policy, WorkItem... mainItems) {

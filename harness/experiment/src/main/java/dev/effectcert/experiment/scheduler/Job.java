@@ -27,6 +27,11 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
         return !traced && SurvivedFaults.runsLast(experiment);
     }
 
+    /** As one of the last jobs it would run alone at the end, so it rather starts early on a cell that then takes no restart. */
+    public boolean reservesCell() {
+        return runsLast() && estimateLength() >= LEASES_PER_DEADLINE;
+    }
+
     public String getCellKind() {
         return experiment.selectCellKind().name();
     }
@@ -46,7 +51,7 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
         if (!getCellKind().equals(ORDINARY_CELL_KIND)) {
             return SPECIAL_CELL_PRIORITY;
         }
-        return (runsLast() ? 3 : 2) * MAX_LENGTH - Math.min(estimateLength(), MAX_LENGTH - 1);
+        return (runsLast() && !reservesCell() ? 3 : 2) * MAX_LENGTH - Math.min(estimateLength(), MAX_LENGTH - 1);
     }
 
     /** Returns about how many leases the experiment lasts. */

@@ -94,6 +94,7 @@ class ExperimentPlannerTest {
         List<Job> jobs = listAllJobs(createPlanner(THOROUGH, null)).stream()
                 .sorted(Comparator.comparingInt(Job::computePriority))
                 .dropWhile(Job::traced)
+                .filter(job -> !job.reservesCell())
                 .toList();
 
         assertThat(jobs).noneMatch(Job::traced);

@@ -62,6 +62,11 @@ public record WorkItem(
         return listJobs().stream().anyMatch(Job::runsLast);
     }
 
+    /** Returns whether this item is so long that it rather starts early, on a cell that then takes only items that await traces. */
+    public boolean reservesCell() {
+        return listJobs().stream().anyMatch(Job::reservesCell);
+    }
+
     /** A task takes only the items that have the kind of its first. */
     public String cellKind() {
         return job == null ? Job.ORDINARY_CELL_KIND : job.getCellKind();
