@@ -27,6 +27,28 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Noise leaves a repeat undetermined at most, and what is neither a loss nor noise leaves it unjustified. */
 class NoiseTest {
+    /**
+     * Host A loses its lease in a partition, and claims the step again over a stall threshold later. The partition cannot end that
+     * execution too, but a later stall can.
+     */
+    @ParameterizedTest
+    @CsvSource({"true, REPEAT_DURING_LAB_NOISE", "false, UNJUSTIFIED_REPEAT"})
+    void shouldDoubtASecondLeaseOfOneProcessThatEndsInALaterStall(boolean hasStall, Reason expected) {
+        StepScript script = scriptScenario()
+                .holdAtGate(A, "first", 10, 20_000)
+                .partitionHost(A, SERVICES, 100, 3500)
+                .holdAtGate(A, "second", 5500, 20_000)
+                .holdAtGate(B, "third", 18_000, 18_000)
+                .sendEffect(B, "third", 18_010)
+                .sendEffect(A, "first", 20_010)
+                .sendEffect(A, "second", 20_020);
+        if (hasStall) {
+            script.stallAgent(16_000, 17_500);
+        }
+
+        script.assertRepeat(expected);
+    }
+
     private static StepScript scriptTakeoverAtGate(long takeoverMs) {
         return scriptScenario()
                 .holdAtGate(A, "first", 5, 10_000)

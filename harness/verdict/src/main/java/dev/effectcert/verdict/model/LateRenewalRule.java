@@ -4,6 +4,7 @@ import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.facts.Tolerances;
 import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -37,12 +38,12 @@ final class LateRenewalRule {
                 .filter(reset -> handover.claimNs() <= reset.getEndNs())
                 .map(reset -> handover.createLoss(TYPE, handover.findExpiryNs(reset, timeoutNs), reset));
         return Stream.of(
-                        streamExpiry(
+                        streamExpiries(
                                 handover,
                                 delays,
                                 handover.claimNs() + timeoutNs,
                                 Tolerances.getRecordedShareNs(intervalNs)),
-                        streamExpiry(
+                        streamExpiries(
                                 handover,
                                 owner.streamStoreDelays().toList(),
                                 handover.findOwnClaimNs(),
@@ -51,23 +52,49 @@ final class LateRenewalRule {
                 .flatMap(losses -> losses);
     }
 
-    /** Finds the first time from {@code fromNs} on at which {@code delays} fill {@code requiredNs} of the last lease. */
-    private static Stream<Loss> streamExpiry(Handover handover, List<Fact> delays, long fromNs, long requiredNs) {
+    /**
+     * Streams the first expiry from {@code fromNs} on, and the first in each later delay. An earlier loss can have used up one of
+     * them, or the owner can have started too long after it. Neither applies to one of a whole lease after the owner's start.
+     */
+    private static Stream<Loss> streamExpiries(Handover handover, List<Fact> delays, long fromNs, long requiredNs) {
         List<TimeRange> periods = Fact.mergePeriods(delays.stream());
+        long timeoutNs = handover.model().getRenewalTimeoutNs();
+        long sufficientNs =
+                Math.max(handover.claimNs() + timeoutNs, handover.owner().getStartNs());
+        List<Loss> losses = new ArrayList<>();
+        long timeNs = findExpiryNs(periods, fromNs, timeoutNs, requiredNs);
+        while (timeNs < TimeRange.INFINITY_NS) {
+            TimeRange lease = new TimeRange(timeNs - timeoutNs, timeNs);
+            Loss.Type type = lease.minNs() < handover.claimNs() ? AGED_TYPE : TYPE;
+            losses.add(handover.createLoss(type, timeNs, Fact.findMainCause(delays, lease)));
+            long nextNs = timeNs < sufficientNs ? findNextDelayNs(delays, timeNs, sufficientNs) : TimeRange.INFINITY_NS;
+            timeNs = findExpiryNs(periods, nextNs, timeoutNs, requiredNs);
+        }
+        return losses.stream();
+    }
+
+    /** Returns the first time after {@code timeNs} at which one of {@code delays} starts, or lasts through {@code sufficientNs}. */
+    private static long findNextDelayNs(List<Fact> delays, long timeNs, long sufficientNs) {
+        return delays.stream()
+                .filter(delay -> timeNs < delay.getStartNs() || delay.period().containsTime(sufficientNs))
+                .mapToLong(delay -> timeNs < delay.getStartNs() ? delay.getStartNs() : sufficientNs)
+                .reduce(TimeRange.INFINITY_NS, Math::min);
+    }
+
+    /** Returns the first time from {@code fromNs} on at which {@code periods} fill {@code requiredNs} of the last lease, or infinity. */
+    private static long findExpiryNs(List<TimeRange> periods, long fromNs, long timeoutNs, long requiredNs) {
         long timeNs = fromNs;
         // The filled time grows only during a period, and never faster than the clock.
         for (TimeRange period : periods) {
             timeNs = Math.max(timeNs, period.minNs());
             do {
-                TimeRange lease = new TimeRange(timeNs - handover.model().getRenewalTimeoutNs(), timeNs);
-                long missingNs = requiredNs - lease.measureOverlapNs(periods);
+                long missingNs = requiredNs - new TimeRange(timeNs - timeoutNs, timeNs).measureOverlapNs(periods);
                 if (missingNs <= 0) {
-                    Loss.Type type = lease.minNs() < handover.claimNs() ? AGED_TYPE : TYPE;
-                    return Stream.of(handover.createLoss(type, timeNs, Fact.findMainCause(delays, lease)));
+                    return timeNs;
                 }
                 timeNs += Math.max(missingNs, RESOLUTION_NS);
             } while (timeNs <= period.maxNs() + RESOLUTION_NS);
         }
-        return Stream.empty();
+        return TimeRange.INFINITY_NS;
     }
 }

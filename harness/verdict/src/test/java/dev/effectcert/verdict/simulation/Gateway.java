@@ -12,7 +12,9 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault.Anchor;
 import dev.effectcert.verdict.simulation.Grant.Delivery;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -32,10 +34,17 @@ final class Gateway {
         boolean holdRequest(AnchorHit hit);
     }
 
+    interface SuccessorListener {
+        void noteHold(int host, long durationNs);
+    }
+
+    private static final int MAX_HELD_ENTRY_COUNT = 3;
+
     private final Context context;
-    private final Set<Integer> enteredGates = new HashSet<>();
+    private final Map<Integer, Integer> entryCountsByStep = new HashMap<>();
     private final Set<Integer> failedSteps = new HashSet<>();
     private AnchorListener listener;
+    private SuccessorListener successorListener;
     private long witnessSlowUntilNs;
     private long lastRequestNs;
 
@@ -45,6 +54,11 @@ final class Gateway {
 
     void setAnchorListener(AnchorListener listener) {
         this.listener = listener;
+    }
+
+    /** Also holds the second and the third execution of each step, as the experiments with a slow successor do. */
+    void holdSuccessors(SuccessorListener successorListener) {
+        this.successorListener = successorListener;
     }
 
     void delayAcks(long durationNs) {
@@ -73,12 +87,24 @@ final class Gateway {
         });
     }
 
-    /** Only a step's first execution is held, for a fault or as a slow step. Its body may be told to fail instead. */
+    /** A step's first execution is held, for a fault or as a slow step. Its body may be told to fail instead. */
     void enterGate(HostProcess process, int step, String executionId, Runnable onResponse, Runnable onFailure) {
         receiveRequest(process, () -> {
             context.recordHostEvent(process.sender, new GateEntered(step, process.sender, executionId));
-            if (!enteredGates.add(step)) {
+            Runnable openGate = () -> {
+                context.recordHostEvent(process.sender, new GateOpened(step, process.sender, executionId));
                 sendResponse(process, onResponse);
+            };
+            int entryCount = entryCountsByStep.merge(step, 1, Integer::sum);
+            if (entryCount > 1) {
+                if (successorListener == null || entryCount > MAX_HELD_ENTRY_COUNT) {
+                    sendResponse(process, onResponse);
+                } else {
+                    long holdNs = context.random()
+                            .drawNs(0, 4 * context.plan().getOverrunTime().toNanos());
+                    successorListener.noteHold(process.sender.host(), holdNs);
+                    context.loop().scheduleAction(holdNs, openGate);
+                }
                 return;
             }
             if (context.random().drawBoolean(context.design().hasMutation(Mutation.RETRY_STARTS_TWICE) ? 0.7 : 0.1)) {
@@ -92,11 +118,8 @@ final class Gateway {
                     ? 0
                     : context.random()
                             .drawNs(0, 2 * context.plan().getOverrunTime().toNanos());
-            Runnable openGate = () -> context.loop().scheduleAction(holdNs, () -> {
-                context.recordHostEvent(process.sender, new GateOpened(step, process.sender, executionId));
-                sendResponse(process, onResponse);
-            });
-            hitAnchor(new AnchorHit(Anchor.AFTER_CLAIM, step, process, openGate, null));
+            hitAnchor(new AnchorHit(
+                    Anchor.AFTER_CLAIM, step, process, () -> context.loop().scheduleAction(holdNs, openGate), null));
         });
     }
 

@@ -64,10 +64,21 @@ class LeaseSimulationTest {
                 JudgedHistory.judgeSeeds(Long.getLong("simulation.firstSeed", 1), histories.size() / 2, seed -> {
                     boolean claimsAhead =
                             EngineDesign.drawDesign(new RandomSource(seed)).keepsLeaseInWait();
-                    return Simulation.runSimulation(seed, new Simulation.Options(false, claimsAhead, true));
+                    return Simulation.runSimulation(seed, new Simulation.Options(false, claimsAhead, true, false));
                 });
         System.out.println(new SummaryTable(declared).formatSummary());
         assertNoWrongVerdict(declared);
+    }
+
+    /** One process can then lose a step twice, once to a fault and once to noise. */
+    @Test
+    void shouldGiveNoWrongVerdictIfSuccessorsAreSlow() {
+        List<JudgedHistory> slow = JudgedHistory.judgeSeeds(
+                Long.getLong("simulation.firstSeed", 1),
+                histories.size() / 4,
+                seed -> Simulation.runSimulation(seed, Simulation.Options.HELD_SUCCESSORS));
+        System.out.println(new SummaryTable(slow).formatSummary());
+        assertNoWrongVerdict(slow);
     }
 
     private static void assertNoWrongVerdict(List<JudgedHistory> judgedHistories) {

@@ -31,9 +31,11 @@ final class Simulation {
      * @param isTwin whether the mutant runs under a {@link LossGuard}
      * @param claimsAhead the manifest's declaration, or null
      * @param storeClosesConnections whether the store, under no fault, ends the connections that the harness would reset
+     * @param holdsSuccessors whether a step's next executions wait at their gates too, and meet noise there
      */
-    record Options(boolean isTwin, Boolean claimsAhead, boolean storeClosesConnections) {
-        static final Options DEFAULT = new Options(false, null, false);
+    record Options(boolean isTwin, Boolean claimsAhead, boolean storeClosesConnections, boolean holdsSuccessors) {
+        static final Options DEFAULT = new Options(false, null, false, false);
+        static final Options HELD_SUCCESSORS = new Options(false, null, false, true);
     }
 
     private static final long TIME_LIMIT_NS = 600_000 * MILLISECOND_NS;
@@ -89,6 +91,9 @@ final class Simulation {
             }
             return faults.holdRequest(hit);
         });
+        if (options.holdsSuccessors()) {
+            gateway.holdSuccessors(unplannedFaults::scheduleNoise);
+        }
         nextCanaryStep = context.plan().getFirstCanaryStep();
     }
 
@@ -98,7 +103,7 @@ final class Simulation {
 
     /** Runs the mutant of {@code seed} under a {@link LossGuard}. */
     static Simulation runTwin(long seed) {
-        return runSimulation(seed, new Options(true, null, false));
+        return runSimulation(seed, new Options(true, null, false, false));
     }
 
     static Simulation runSimulation(long seed, Options options) {

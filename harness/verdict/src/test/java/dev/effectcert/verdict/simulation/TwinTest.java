@@ -94,7 +94,8 @@ class TwinTest {
         "420, false, BLOCKED"
     })
     void shouldSeparateTwinsByClaimsAhead(long seed, boolean claimsAhead, Outcome expected) {
-        Simulation simulation = Simulation.runSimulation(seed, new Simulation.Options(false, claimsAhead, false));
+        Simulation simulation =
+                Simulation.runSimulation(seed, new Simulation.Options(false, claimsAhead, false, false));
         assertThat(JudgedHistory.judgeSimulation(simulation).getOutcome()).isEqualTo(expected);
     }
 }

@@ -85,6 +85,17 @@ final class UnplannedFaults {
         }
     }
 
+    /** May start noise on {@code host} at some time within {@code periodNs}. */
+    void scheduleNoise(int host, long periodNs) {
+        Kind kind = context.random().drawConstant(Kind.class);
+        long delayNs = context.random().drawNs(0, periodNs);
+        long durationNs = drawDurationNs();
+        if (!FAULT_KINDS.contains(kind)) {
+            endNs = Math.max(endNs, context.getTimeNs() + delayNs + durationNs);
+            context.loop().scheduleAction(delayNs, () -> applyFault(kind, host, durationNs));
+        }
+    }
+
     /** Holds one of the next messages of {@code host}, as an experiment does: briefly, or past every timeout. */
     void holdMessage(int host) {
         RandomSource random = context.random();
