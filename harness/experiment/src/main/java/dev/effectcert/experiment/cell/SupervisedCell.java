@@ -9,6 +9,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.evidence.experiment.HostSurvival;
 import dev.effectcert.experiment.interpreter.CellExplorer;
+import dev.effectcert.experiment.interpreter.RoundQueue;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
@@ -146,6 +147,47 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             return listAttempts().getLast().status();
         });
         return new JobResult(job, status, null);
+    }
+
+    @Override
+    public void runBatch(List<Job> jobs) {
+        runRounds(jobs, /* restartsHosts= */ true);
+    }
+
+    @Override
+    public void restageBatch(List<Job> jobs) {
+        runRounds(jobs, /* restartsHosts= */ false);
+    }
+
+    private void runRounds(List<Job> jobs, boolean restartsHosts) {
+        var _ = callInCell(false, () -> {
+            if (restartsHosts) {
+                restartStaleHosts(/* includesFirstIncarnations= */ false);
+            }
+            RoundQueue rounds =
+                    explorer.planRounds(jobs.stream().map(Job::experiment).toList());
+            cell.finishWorkflows();
+            List<Experiment> round = rounds.pollRound();
+            while (!round.isEmpty() && (restartsHosts ? isReusable() : canRestage())) {
+                resetExitCounts();
+                if (restartsHosts) {
+                    restartStaleHosts(/* includesFirstIncarnations= */ false);
+                }
+                explorer.runRound(round);
+                cleanCell();
+                List<ExperimentAttempt> allAttempts = listAttempts();
+                List<ExperimentAttempt> attempts =
+                        allAttempts.subList(allAttempts.size() - round.size(), allAttempts.size());
+                rounds.finishRound(
+                        attempts.stream()
+                                .filter(attempt -> attempt.status() == Status.LANDED)
+                                .map(ExperimentAttempt::experiment)
+                                .toList(),
+                        attempts.stream().anyMatch(attempt -> attempt.status().isDisturbed()));
+                round = rounds.pollRound();
+            }
+            return true;
+        });
     }
 
     public void runClosingWorkflow() {
