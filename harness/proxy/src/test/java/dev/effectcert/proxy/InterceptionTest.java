@@ -138,6 +138,20 @@ class InterceptionTest {
     }
 
     @Test
+    void shouldDropHeldMessagesAndResetTheirConnectionOnce() throws Exception {
+        applyDecision(Decision.HOLD, _ -> true);
+        writeText(client, CLAIM + CLAIM);
+        List<Message> held = List.of(messages.take(), messages.take());
+
+        assertThat(interception.dropMessages(held).join()).isOne();
+
+        expectReset();
+        assertThat(ends.take().hasLostMessage()).isTrue();
+        assertThat(interception.dropMessages(held).join()).isZero();
+        assertThat(interception.releaseMessages(held).join()).hasSize(2).noneMatch(ReleasedMessage::isConnectionOpen);
+    }
+
+    @Test
     void shouldDiscardAHeldRequestWhenTheConnectionsOfItsHostAreReset() throws Exception {
         applyDecision(Decision.HOLD, _ -> true);
         writeText(client, CLAIM);

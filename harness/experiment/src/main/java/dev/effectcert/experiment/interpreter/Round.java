@@ -216,7 +216,7 @@ final class Round implements CellListener, MessageInterceptor {
     }
 
     /** Every interpreter treats the steps of other workflows alike. */
-    private Interpreter findInterpreter(int step) {
+    Interpreter findInterpreter(int step) {
         return members.stream()
                 .map(member -> member.interpreter)
                 .filter(interpreter -> interpreter.getWorkflow().containsStep(step))

@@ -1,5 +1,7 @@
 package dev.effectcert.experiment.interpreter;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.Recorder;
@@ -22,6 +24,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.Json;
@@ -51,7 +54,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A cell without processes, whose test plays the engine and moves the clock. It runs one experiment. */
+/** A cell without processes, whose test plays the engine and moves the clock. It runs one experiment or one round. */
 final class FakeCell implements Cell, Interception {
     final FakeSyncHold syncHold = new FakeSyncHold();
     /** With these timings a brief hold is 125 ms, a reaction 500 ms, a heartbeat 2,250 ms and an expiry 3,500 ms. */
@@ -85,7 +88,10 @@ final class FakeCell implements Cell, Interception {
     final List<CellWorkflow> workflows = new ArrayList<>();
     final IdleTraffic idleTraffic = new IdleTraffic();
     final Set<Integer> unavailableHosts = new HashSet<>();
+    final Set<Integer> completedWorkflows = new HashSet<>();
+    /** In a round, that of the first experiment. */
     final Interpreter interpreter;
+
     CompletableFuture<Boolean> faultApplication = CompletableFuture.completedFuture(true);
     CompletableFuture<Boolean> faultHealing = CompletableFuture.completedFuture(true);
     CompletableFuture<Boolean> clockShift = CompletableFuture.completedFuture(true);
@@ -95,6 +101,10 @@ final class FakeCell implements Cell, Interception {
     boolean hasMemberLinks = true;
     NodeId servingMember = NodeId.ofMember("store", 0);
     Rejectability rejectability = Rejectability.REJECTABLE;
+    boolean hasOneConnection;
+    private final CellListener listener;
+    private final MessageInterceptor interceptor;
+    private final BooleanSupplier advance;
     private long messageCount;
 
     static final class Response implements PendingResponse {
@@ -166,7 +176,20 @@ final class FakeCell implements Cell, Interception {
         idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
         Experiment experiment = new Experiment(shape, precondition, List.of(injections));
         interpreter = new Interpreter(this, times, idleTraffic, experiment, isTraced);
+        listener = interpreter;
+        interceptor = interpreter;
+        advance = interpreter::advanceExperiment;
         interpreter.advanceExperiment();
+    }
+
+    FakeCell(List<Experiment> experiments, Function<Point, Approach> approaches) {
+        idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
+        Round round = new Round(this, new HoldTimes(PLAN), idleTraffic, experiments, (_, point) -> approaches.apply(point));
+        interpreter = round.findInterpreter(0);
+        listener = round;
+        interceptor = round;
+        advance = round::advanceRound;
+        round.advanceRound();
     }
 
     /** Its {@code recoveryDeadline} is shorter than a long timer, and than the hold of a second branch. */
@@ -185,11 +208,11 @@ final class FakeCell implements Cell, Interception {
 
     /** Returns whether the experiment has ended. */
     boolean advanceClock(int durationMs) {
-        boolean hasEnded = interpreter.advanceExperiment();
+        boolean hasEnded = advance.getAsBoolean();
         long startNs = recorder.timeNs;
         for (int elapsedMs = 10; elapsedMs <= durationMs; elapsedMs += 10) {
             recorder.timeNs = startNs + Duration.ofMillis(elapsedMs).toNanos();
-            hasEnded = interpreter.advanceExperiment();
+            hasEnded = advance.getAsBoolean();
         }
         return hasEnded;
     }
@@ -200,11 +223,15 @@ final class FakeCell implements Cell, Interception {
     }
 
     Decision sendReply(int host) {
-        return sendMessage(createMessage(host, Message.Kind.REPLY, "reply"));
+        return sendReply(host, "reply");
+    }
+
+    Decision sendReply(int host, String content) {
+        return sendMessage(createMessage(host, Message.Kind.REPLY, content));
     }
 
     private Decision sendMessage(Message message) {
-        Decision decision = interpreter.interceptMessage(message);
+        Decision decision = interceptor.interceptMessage(message);
         if (decision == Decision.HOLD) {
             heldMessages.add(message);
         }
@@ -213,17 +240,17 @@ final class FakeCell implements Cell, Interception {
 
     Response enterGate(int host, int step) {
         Response response = new Response();
-        interpreter.onGateEntry(getSender(host), step, "execution", response);
+        listener.onGateEntry(getSender(host), step, "execution", response);
         return response;
     }
 
     Optional<Refusal> sendAttempt(int host, int step) {
-        return interpreter.chooseRefusal(createAttempt(host, step));
+        return listener.chooseRefusal(createAttempt(host, step));
     }
 
     Response storeEffect(int host, int step) {
         Response ack = new Response();
-        interpreter.onAttemptStored(createAttempt(host, step), ack);
+        listener.onAttemptStored(createAttempt(host, step), ack);
         return ack;
     }
 
@@ -248,7 +275,7 @@ final class FakeCell implements Cell, Interception {
                 host,
                 "store",
                 OptionalInt.empty(),
-                id,
+                hasOneConnection ? 0 : id,
                 id,
                 id,
                 Protocol.RESP,
@@ -381,7 +408,7 @@ final class FakeCell implements Cell, Interception {
     @Override
     public CompletableFuture<Optional<WorkflowStatus>> queryStatus(CellWorkflow workflow, int host) {
         calls.add("status");
-        return CompletableFuture.completedFuture(Optional.of(new WorkflowStatus(isCompleted, List.of())));
+        return CompletableFuture.completedFuture(Optional.of(new WorkflowStatus(isCompleted || completedWorkflows.contains(workflow.index()), List.of())));
     }
 
     @Override
