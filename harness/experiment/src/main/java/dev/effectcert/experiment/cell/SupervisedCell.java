@@ -27,9 +27,11 @@ import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.EngineStartException;
 import dev.effectcert.supervisor.engine.Service;
+import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +48,9 @@ import org.jspecify.annotations.Nullable;
  * only this cell. Any other failure is the harness's, and ends the task.
  */
 public final class SupervisedCell implements ExperimentCell, AutoCloseable {
+    /** No round of a batch begins later. Other cells can take the rest at once, which matters where leases are long. */
+    private static final Duration MAX_BATCH_TIME = Duration.ofSeconds(45);
+
     private final TaskScope runTasks;
     private final TaskScope tasks;
     private final ProcessCell cell;
@@ -167,8 +172,9 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             RoundQueue rounds =
                     explorer.planRounds(jobs.stream().map(Job::experiment).toList());
             cell.finishWorkflows();
+            Deadline deadline = Deadline.fromTimeout(MAX_BATCH_TIME);
             List<Experiment> round = rounds.pollRound();
-            while (!round.isEmpty() && (restartsHosts ? isReusable() : canRestage())) {
+            while (!round.isEmpty() && !deadline.hasPassed() && (restartsHosts ? isReusable() : canRestage())) {
                 resetExitCounts();
                 if (restartsHosts) {
                     restartStaleHosts(/* includesFirstIncarnations= */ false);

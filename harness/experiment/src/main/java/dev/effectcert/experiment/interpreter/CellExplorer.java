@@ -57,8 +57,8 @@ public final class CellExplorer {
     private final IdleTraffic sharedIdleTraffic;
     private final ResubmissionQueue resubmissions = new ResubmissionQueue();
     private final Map<WorkflowShape, DryRun> dryRuns = new HashMap<>();
-    private int probedWorkerCount;
     private int workerCount;
+    private boolean isWorkerCountFinal;
     private boolean needsIdleBaseline;
     private boolean needsClaimSearch;
 
@@ -121,13 +121,19 @@ public final class CellExplorer {
         int neededCount = Math.min(experiments.size(), MAX_ROUND_SIZE) + spareCount;
         Map<Experiment, List<?>> slowPoints = new HashMap<>();
         experiments.forEach(experiment -> slowPoints.put(experiment, listSlowPoints(experiment)));
-        if (workerCount == probedWorkerCount && neededCount > workerCount) {
-            WorkerProbe probe = new WorkerProbe(cell, neededCount, times.getReactionTime());
-            cell.setListener(probe);
-            Waits.runBlocking(() -> workerCount = probe.runInRealTime());
-            probedWorkerCount = neededCount;
+        if (!isWorkerCountFinal && neededCount > workerCount) {
+            probeWorkers(neededCount);
         }
         return new RoundQueue(experiments, slowPoints::get, Math.min(workerCount - spareCount, MAX_ROUND_SIZE));
+    }
+
+    /** A stall can make one probe count too few. */
+    private void probeWorkers(int maxCount) {
+        int previousCount = workerCount;
+        WorkerProbe probe = new WorkerProbe(cell, maxCount, times.getReactionTime());
+        cell.setListener(probe);
+        Waits.runBlocking(() -> workerCount = Math.max(previousCount, probe.runInRealTime()));
+        isWorkerCountFinal = workerCount == previousCount && workerCount > 0;
     }
 
     /** Workflows arrive at a slow point together only if it is the same point of the same workflow. */

@@ -45,7 +45,9 @@ final class WorkerProbe implements CellListener {
                 workflows.submitWorkflow(index % hostCount);
             }
         }
-        if (workflows.hasQueuedSteps() && !workflows.isSaturated(timeout)) {
+        // A host's first workflow can take long to start.
+        Duration idleTime = workflows.areAllAccepted() ? timeout : timeout.multipliedBy(4);
+        if (workflows.hasQueuedSteps() && !workflows.isSaturated(idleTime)) {
             return OptionalInt.empty();
         }
         int workerCount = workflows.countHeldGates() / hostCount;

@@ -33,8 +33,10 @@ class DryRunTest {
         assertThat(run.findApproach(claim)).isEqualTo(new Approach(claim, Start.SUBMISSION, 2, false));
         assertThat(run.findApproach(commit)).isEqualTo(new Approach(commit, Start.GATE, 1, false));
         assertThat(run.findApproach(poll)).isEqualTo(new Approach(poll, Start.ACK, 0, true));
-        assertThat(run.findApproach(createPoint(Kind.REQUEST, 1, "renew")).start()).isEqualTo(Start.GATE);
-        assertThat(run.findApproach(createPoint(Kind.REQUEST, 2, "purge")).start()).isEqualTo(Start.ACK);
+        assertThat(run.findApproach(createPoint(Kind.REQUEST, 1, "renew")).start())
+                .isEqualTo(Start.GATE);
+        assertThat(run.findApproach(createPoint(Kind.REQUEST, 2, "purge")).start())
+                .isEqualTo(Start.ACK);
     }
 
     private static Point createPoint(Kind kind, int step, String shape) {

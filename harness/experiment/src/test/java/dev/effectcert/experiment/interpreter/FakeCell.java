@@ -1,7 +1,5 @@
 package dev.effectcert.experiment.interpreter;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.Recorder;
@@ -52,6 +50,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A cell without processes, whose test plays the engine and moves the clock. It runs one experiment or one round. */
@@ -184,7 +184,8 @@ final class FakeCell implements Cell, Interception {
 
     FakeCell(List<Experiment> experiments, Function<Point, Approach> approaches) {
         idleTraffic.addIdleMessage(createMessage(0, Message.Kind.REQUEST, "poll"));
-        Round round = new Round(this, new HoldTimes(PLAN), idleTraffic, experiments, (_, point) -> approaches.apply(point));
+        Round round =
+                new Round(this, new HoldTimes(PLAN), idleTraffic, experiments, (_, point) -> approaches.apply(point));
         interpreter = round.findInterpreter(0);
         listener = round;
         interceptor = round;
@@ -408,7 +409,8 @@ final class FakeCell implements Cell, Interception {
     @Override
     public CompletableFuture<Optional<WorkflowStatus>> queryStatus(CellWorkflow workflow, int host) {
         calls.add("status");
-        return CompletableFuture.completedFuture(Optional.of(new WorkflowStatus(isCompleted || completedWorkflows.contains(workflow.index()), List.of())));
+        return CompletableFuture.completedFuture(Optional.of(
+                new WorkflowStatus(isCompleted || completedWorkflows.contains(workflow.index()), List.of())));
     }
 
     @Override

@@ -190,7 +190,9 @@ class RoundTest {
         cell.advanceClock(3510);
 
         assertThat(cell.calls).contains("heal pause 0");
-        assertThat(cell.listEvents(ActionInapplicable.class)).extracting(ActionInapplicable::batchIndex).containsExactly(1);
+        assertThat(cell.listEvents(ActionInapplicable.class))
+                .extracting(ActionInapplicable::batchIndex)
+                .containsExactly(1);
     }
 
     @Test
@@ -205,7 +207,9 @@ class RoundTest {
         cell.enterGate(1, 2);
         cell.advanceClock(0);
 
-        assertThat(cell.listEvents(ActionInapplicable.class)).extracting(ActionInapplicable::batchIndex).containsExactly(0);
+        assertThat(cell.listEvents(ActionInapplicable.class))
+                .extracting(ActionInapplicable::batchIndex)
+                .containsExactly(0);
     }
 
     @Test
@@ -328,14 +332,17 @@ class RoundTest {
         cell.storeEffect(1, 3);
         cell.advanceClock(0);
 
-        assertThat(cell.calls).filteredOn(call -> call.matches("(crash|pause) .")).containsExactly("crash 0", "pause 1");
+        assertThat(cell.calls)
+                .filteredOn(call -> call.matches("(crash|pause) ."))
+                .containsExactly("crash 0", "pause 1");
         assertThat(listApplied(cell)).containsExactly(0, 1, 0, 1);
     }
 
     @Test
     void shouldNotLandASecondFaultThatSiblingsHaveDelayedBeyondTheFirst() {
         Experiment pair = createExperiment(
-                new Injection(GATE, PAUSE_HOST, Release.PAST_TIMEOUTS), new Injection(SECOND_GATE, CRASH_HOST, AT_ONCE));
+                new Injection(GATE, PAUSE_HOST, Release.PAST_TIMEOUTS),
+                new Injection(SECOND_GATE, CRASH_HOST, AT_ONCE));
         FakeCell cell = new FakeCell(List.of(pair, pair), RoundTest::findApproach);
         cell.enterGate(0, 0);
         cell.enterGate(0, 2);
@@ -398,6 +405,8 @@ class RoundTest {
     }
 
     private static List<Integer> listApplied(FakeCell cell) {
-        return cell.listEvents(ActionApplied.class).stream().map(ActionApplied::batchIndex).toList();
+        return cell.listEvents(ActionApplied.class).stream()
+                .map(ActionApplied::batchIndex)
+                .toList();
     }
 }

@@ -20,10 +20,17 @@ class WorkerProbeTest {
 
         OptionalInt workerCount = probe.advanceProbe();
         while (workerCount.isEmpty()) {
-            cell.workflows.stream().skip(1L + gates.size()).limit((long) totalWorkerCount - gates.size()).forEach(workflow -> {
-                gates.add(new Response());
-                probe.onGateEntry(cell.getSender(workflow.index() % 3), workflow.firstStep(), "execution", gates.getLast());
-            });
+            cell.workflows.stream()
+                    .skip(1L + gates.size())
+                    .limit((long) totalWorkerCount - gates.size())
+                    .forEach(workflow -> {
+                        gates.add(new Response());
+                        probe.onGateEntry(
+                                cell.getSender(workflow.index() % 3),
+                                workflow.firstStep(),
+                                "execution",
+                                gates.getLast());
+                    });
             cell.advanceClock(100);
             workerCount = probe.advanceProbe();
         }

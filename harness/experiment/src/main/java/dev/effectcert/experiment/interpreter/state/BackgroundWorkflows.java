@@ -87,6 +87,10 @@ public final class BackgroundWorkflows {
         return !heldGatesByHost.isEmpty();
     }
 
+    public boolean areAllAccepted() {
+        return submissions.stream().allMatch(Submission::isAccepted);
+    }
+
     public int countHeldGates() {
         return heldGatesByHost.values().stream().mapToInt(List::size).sum();
     }
