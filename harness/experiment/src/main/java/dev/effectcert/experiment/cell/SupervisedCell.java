@@ -7,7 +7,6 @@ import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
-import dev.effectcert.evidence.experiment.HostSurvival;
 import dev.effectcert.experiment.interpreter.CellExplorer;
 import dev.effectcert.experiment.interpreter.RoundQueue;
 import dev.effectcert.experiment.run.Host;
@@ -17,7 +16,6 @@ import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.experiment.scheduler.RetryRules;
 import dev.effectcert.experiment.trace.IdleTraffic;
-import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.SurvivedFaults;
@@ -55,6 +53,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private final TaskScope tasks;
     private final ProcessCell cell;
     private final CellExplorer explorer;
+    private final CellOutcomes outcomes;
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
     private boolean hasRunControls;
@@ -67,24 +66,19 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private volatile boolean isSpent;
 
     private SupervisedCell(
-            Plan plan,
-            TaskScope runTasks,
-            IdleTraffic sharedIdleTraffic,
-            Function<TaskScope, ProcessCell> cellFactory) {
-        this.runTasks = runTasks;
+            RunContext context, IdleTraffic sharedIdleTraffic, Function<TaskScope, ProcessCell> cellFactory) {
+        runTasks = context.tasks();
+        outcomes = new CellOutcomes(context.share().run(), context.plan());
         tasks = runTasks.openChildScope(this::handleFailure);
         cell = cellFactory.apply(tasks);
-        explorer = new CellExplorer(cell, plan, cell::listRecords, sharedIdleTraffic);
+        explorer = new CellExplorer(cell, context.plan(), cell::listRecords, sharedIdleTraffic);
     }
 
     /** Starts no process. The cell owns {@code launcher}. */
     public static SupervisedCell createCell(
             int number, RunContext context, LinkProxy proxy, EngineLauncher launcher, IdleTraffic sharedIdleTraffic) {
         return new SupervisedCell(
-                context.plan(),
-                context.tasks(),
-                sharedIdleTraffic,
-                tasks -> new ProcessCell(number, context, proxy, launcher, tasks));
+                context, sharedIdleTraffic, tasks -> new ProcessCell(number, context, proxy, launcher, tasks));
     }
 
     public JobRunner createJobRunner(ExperimentPlanner planner) {
@@ -189,7 +183,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
                                 .filter(attempt -> attempt.status() == Status.LANDED)
                                 .map(ExperimentAttempt::experiment)
                                 .toList(),
-                        attempts.stream().anyMatch(attempt -> attempt.status().isDisturbed()));
+                        attempts.stream().allMatch(attempt -> attempt.status().isDisturbed()));
                 round = rounds.pollRound();
             }
             return true;
@@ -207,11 +201,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     @Override
     public List<RetryRules.Outcome> listOutcomes() {
-        HostSurvival survival = new HostSurvival(cell.listRecords());
-        return listAttempts().stream()
-                .map(attempt ->
-                        new RetryRules.Outcome(attempt.experiment(), attempt.status(), survival.isErased(attempt)))
-                .toList();
+        return outcomes.listOutcomes(cell.listRecords());
     }
 
     @Override

@@ -19,14 +19,16 @@ record Approach(Point point, Start start, int requestCount, boolean isSlow) {
 
     /**
      * The order in which workflows leave their starts. On a shared connection, a held reply blocks all later replies, and a held request
-     * blocks all later requests and so their replies too.
+     * blocks all later requests and so their replies too. A host may pipeline its effects, so a held ack can block later acks as well.
      */
     enum Wave {
-        /** The points at the gateway, and the way to each ack that is a start. */
-        UNHINDERED(40),
-        LATER_REPLIES(50),
-        FIRST_REPLIES(75),
-        LATER_REQUESTS(80),
+        ACKS_BEFORE_REPLIES(25),
+        ACKS_BEFORE_REQUESTS(35),
+        GATEWAY_POINTS(50),
+        /** Those that follow another exchange of their workflow. */
+        LATER_REPLIES(60),
+        FIRST_REPLIES(80),
+        LATER_REQUESTS(85),
         FIRST_REQUESTS(100);
 
         private final int deadlinePercent;
@@ -45,8 +47,16 @@ record Approach(Point point, Start start, int requestCount, boolean isSlow) {
         return switch (point.kind()) {
             case REQUEST -> requestCount > 1 ? Wave.LATER_REQUESTS : Wave.FIRST_REQUESTS;
             case REPLY, PUSH -> requestCount > 1 ? Wave.LATER_REPLIES : Wave.FIRST_REPLIES;
-            default -> Wave.UNHINDERED;
+            default -> Wave.GATEWAY_POINTS;
         };
+    }
+
+    /** Returns the wave in which the workflow leaves its gate, or is submitted. */
+    Wave getFirstWave() {
+        if (start != Start.ACK) {
+            return getWave();
+        }
+        return point.kind() == Point.Kind.REQUEST ? Wave.ACKS_BEFORE_REQUESTS : Wave.ACKS_BEFORE_REPLIES;
     }
 
     /** Returns whether the workflow waits at the gate of {@code step}. An ack can be held only briefly, so its gate comes first. */

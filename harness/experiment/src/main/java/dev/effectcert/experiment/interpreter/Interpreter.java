@@ -281,6 +281,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         if (!isTestedStep(attempt.step())) {
             return Optional.empty();
         }
+        injections.findParticipant().ifPresent(Participant::observeAttempt);
         Optional<ActiveInjection> started = passAttempt(Point.Kind.ATTEMPT, attempt);
         Optional<Refusal> refusal = injections.offerToActions(action -> action.chooseRefusal(attempt));
         // A refusal cannot be held, so the next point must be awaited before the host sees it.
@@ -422,7 +423,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 || holdsGateForInjection(gate);
     }
 
-    synchronized boolean holdsGateForInjection(Gate gate) {
+    private boolean holdsGateForInjection(Gate gate) {
         return injections.streamStarted().anyMatch(injection -> injection.holdsGate(gate));
     }
 

@@ -37,7 +37,9 @@ final class Participant {
     private @Nullable Stopwatch holdAge;
     private @Nullable SharedAction action;
     private @Nullable Long faultCountAtArrival;
+    private @Nullable Gate latestGate;
     private boolean maySubmit;
+    private boolean hasSentAttempt;
     private boolean hasLeftGate;
     private boolean isReleased;
     private boolean isDropped;
@@ -86,7 +88,12 @@ final class Participant {
                                         < experiment.workflow().firstTestedStep()));
     }
 
+    void observeAttempt() {
+        hasSentAttempt = hasLeftGate;
+    }
+
     void observeGate(Gate gate) {
+        latestGate = gate;
         if (approach.waitsAtGate(gate.step())) {
             enteredGates.add(gate);
         }
@@ -113,7 +120,7 @@ final class Participant {
     boolean skipPoint() {
         if (isReleased
                 || !approach.isMessageAfterGate()
-                || streamHeldGates().allMatch(interpreter::holdsGateForInjection)) {
+                || streamHeldGates().findAny().isEmpty()) {
             return false;
         }
         skippedTimesNs.add(clock.getTimeNs());
@@ -152,12 +159,12 @@ final class Participant {
         return hasArrived;
     }
 
-    /** Returns the host that runs the workflow, if it waits at its point or at a gate. */
+    /** Returns the host that runs the workflow, if it waits at its point, or at a gate that it has entered since its last point. */
     Optional<Integer> findHost() {
         return action != null
                 ? Optional.of(action.getContext().getHost())
-                : interpreter.listHeldGates().stream()
-                        .findFirst()
+                : Optional.ofNullable(latestGate)
+                        .filter(interpreter.listHeldGates()::contains)
                         .map(gate -> gate.sender().host());
     }
 
@@ -186,7 +193,7 @@ final class Participant {
     }
 
     void startWave(Wave wave) {
-        hasLeftGate |= approach.start() == Start.ACK;
+        hasLeftGate |= approach.start() == Start.ACK && wave == approach.getFirstWave();
         if (wave != getWave() || isParked()) {
             return;
         }
@@ -200,9 +207,13 @@ final class Participant {
     }
 
     boolean hasFinishedWave(Wave wave) {
-        return isParked()
-                || (wave != getWave()
-                        && (wave != Wave.UNHINDERED || approach.start() != Start.ACK || !heldAcks.isEmpty()));
+        if (isParked() || wave == getWave()) {
+            return isParked();
+        }
+        // The attempt fixes the order of the acks, and the witness then stores the effects of all three waves at once.
+        return approach.start() != Start.ACK
+                || !heldAcks.isEmpty()
+                || (wave == approach.getFirstWave() ? hasSentAttempt : wave != Wave.GATEWAY_POINTS);
     }
 
     /** Returns whether the wait for the others has changed nothing: no earlier fault has ended, and no step has begun again. */

@@ -51,7 +51,7 @@ final class Rendezvous {
 
     private final Iterator<Wave> laterWaves = List.of(Wave.values()).iterator();
     private Phase phase = Phase.GATHERING;
-    private Wave wave = Wave.UNHINDERED;
+    private Wave wave = Wave.ACKS_BEFORE_REPLIES;
     private int arrivalCount;
     private boolean areAllSubmitted;
     private boolean wasMoving;
@@ -144,15 +144,16 @@ final class Rendezvous {
 
     /** A heartbeat cannot be brought about, so the parking begins shortly before the next one. */
     private boolean isHeartbeatNear() {
-        Duration third = times.getParkingTime().dividedBy(3);
+        Duration minLead = times.getParkingTime().dividedBy(2);
+        Duration maxLead = times.getParkingTime().multipliedBy(4).dividedBy(5);
         return participants.stream()
                 .filter(Participant::isPeriodic)
                 .findFirst()
                 .map(participant -> {
                     Duration lead = participant.predictTimeToPoint();
-                    return lead.compareTo(third.multipliedBy(2)) <= 0
-                            && (lead.compareTo(third) >= 0
-                                    || participant.getPeriod().compareTo(third.multipliedBy(2)) <= 0);
+                    return lead.compareTo(maxLead) <= 0
+                            && (lead.compareTo(minLead) >= 0
+                                    || participant.getPeriod().compareTo(maxLead) <= 0);
                 })
                 .orElse(true);
     }

@@ -206,6 +206,7 @@ final class Round implements CellListener, MessageInterceptor {
 
     @Override
     public synchronized Optional<Refusal> chooseRefusal(Attempt attempt) {
+        notifyAll();
         return findInterpreter(attempt.step()).chooseRefusal(attempt);
     }
 

@@ -52,12 +52,23 @@ final class SharedRelease {
             }
         }
         isReleased = isOverdue()
+                || isBriefForMost()
                 || participants.stream()
                         .allMatch(participant -> participant.getAction().isReleaseDue());
         if (isReleased) {
             participants.forEach(this::releaseParticipant);
         }
         return isReleased;
+    }
+
+    /** A wait for the others would take the fault past the time in which it is certain to end no lease. */
+    private boolean isBriefForMost() {
+        long dueCount = briefParticipants.stream()
+                .filter(participant -> participant.getAction().isReleaseDue())
+                .count();
+        return !endsProcess
+                && 2 * dueCount > participants.size()
+                && faultAge.hasReached(times.getBriefHold().dividedBy(2));
     }
 
     /** A host that stays down for longer excuses nothing more, unless its successor meanwhile meets its {@code stepTimeout}. */

@@ -87,6 +87,39 @@ class RoundTest {
     }
 
     @Test
+    void shouldOrderTheEffectsSoThatNoAckWaitsBehindOneThatIsHeldForLonger() {
+        FakeCell cell =
+                startRound(CRASH_HOST, AT_ONCE, EFFECT, FINISH_REQUEST, createPoint(Point.Kind.REPLY, 1, "finish"));
+        List<Response> gates =
+                Stream.of(0, 2, 4).map(step -> cell.enterGate(0, step)).toList();
+
+        cell.advanceClock(0);
+        assertThat(gates).extracting(gate -> gate.state).containsExactly("held", "held", "sent");
+        cell.sendAttempt(0, 4);
+        cell.advanceClock(0);
+        assertThat(gates).extracting(gate -> gate.state).containsExactly("held", "sent", "sent");
+        cell.sendAttempt(0, 2);
+        cell.advanceClock(0);
+        assertThat(gates.getFirst().state).isEqualTo("sent");
+    }
+
+    @Test
+    void shouldEndABriefPauseInTimeIfThatIsWhatMostExperimentsAwait() {
+        FakeCell cell = startRound(PAUSE_HOST, SUCCESSOR_AT_GATE, GATE, GATE, GATE);
+        Stream.of(0, 2, 4).forEach(step -> cell.enterGate(0, step));
+        cell.advanceClock(10);
+        cell.enterGate(1, 0);
+        cell.enterGate(1, 2);
+
+        cell.advanceClock(60);
+
+        assertThat(cell.calls).contains("heal pause 0");
+        assertThat(cell.listEvents(ActionInapplicable.class))
+                .extracting(ActionInapplicable::batchIndex)
+                .containsExactly(2);
+    }
+
+    @Test
     void shouldApplyTheFaultWithinTheParkingTimeWithoutAWorkflowThatIsLate() {
         FakeCell cell = startRound(CRASH_HOST, AT_ONCE, EFFECT, EFFECT);
         cell.enterGate(0, 0);
@@ -245,13 +278,13 @@ class RoundTest {
         cell.advanceClock(10);
         Response effectGate = cell.enterGate(0, 2);
 
-        cell.advanceClock(360);
+        cell.advanceClock(330);
         assertThat(effectGate.state).isEqualTo("held");
         cell.advanceClock(10);
         assertThat(effectGate.state).isEqualTo("sent");
 
         cell.storeEffect(0, 2);
-        cell.advanceClock(120);
+        cell.advanceClock(150);
         assertThat(cell.sendRequest(0, "renew workflow-0")).isEqualTo(Decision.HOLD);
         cell.advanceClock(0);
         assertThat(listApplied(cell)).containsExactly(0, 1);
