@@ -28,6 +28,8 @@ final class LoadPacer implements CallListener {
     private static final double DECREASE_FACTOR = 0.7;
     private static final double FAST_INCREASE_FACTOR = 1.5;
     private static final double INCREASE_FACTOR = 1.1;
+    /** A delayed call costs nothing, but each return to a limit with noise costs detection power. */
+    private static final double INCREASE_FACTOR_AFTER_NOISE = 1.03;
 
     /** Faults leave doubt about further steps, and a certification needs 95% without any. */
     private static final double TARGET_NOISY_SHARE = 0.03;
@@ -48,6 +50,7 @@ final class LoadPacer implements CallListener {
     /** The limit at the last decrease that the load itself may have caused, or 0. */
     private double congestedLimit;
 
+    private double slowIncreaseFactor = INCREASE_FACTOR;
     private int inFlightCount;
     private long intervalStartNs;
     private int callCount;
@@ -134,16 +137,18 @@ final class LoadPacer implements CallListener {
                 accumulatedExcess + excessShare,
                 -MAX_COUNTED_NOISY_SHARE,
                 isWarmingUp ? TARGET_NOISY_SHARE : MAX_EXCESS);
-        if (delayedCallCount > MAX_DELAYED_SHARE * callCount || (excessShare > 0 && accumulatedExcess > 0)) {
+        boolean hasExcessNoise = excessShare > 0 && accumulatedExcess > 0;
+        if (delayedCallCount > MAX_DELAYED_SHARE * callCount || hasExcessNoise) {
             // Otherwise the previous decrease has not yet taken effect.
             if (inFlightCount < limit + 1) {
                 congestedLimit = isWarmingUp ? 0 : limit;
+                slowIncreaseFactor = hasExcessNoise ? INCREASE_FACTOR_AFTER_NOISE : INCREASE_FACTOR;
                 limit = Math.max(minLimit, limit * DECREASE_FACTOR);
             }
         } else if (excessShare <= 0 && accumulatedExcess <= 0 && hasReachedLimit) {
             // Well beyond the last congestion, that says nothing about the next one.
             double increaseFactor =
-                    limit > congestedLimit * FAST_INCREASE_FACTOR ? FAST_INCREASE_FACTOR : INCREASE_FACTOR;
+                    limit > congestedLimit * FAST_INCREASE_FACTOR ? FAST_INCREASE_FACTOR : slowIncreaseFactor;
             // A limit that was never reached is untested, and would admit a burst after the next delay. Only
             // completions can undo an increase, so it is no faster than they are.
             limit = Math.min(maxLimit, Math.min(limit * increaseFactor, limit + completionCount));

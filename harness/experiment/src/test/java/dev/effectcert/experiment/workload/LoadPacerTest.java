@@ -81,6 +81,17 @@ class LoadPacerTest {
     }
 
     @Test
+    void shouldReturnMoreSlowlyToALimitWithNoise() {
+        runIntervals(5, _ -> 1);
+        noisyShare = 1;
+        int noisyCount = runIntervals(1, _ -> 1).getFirst();
+
+        noisyShare = 0;
+        assertThat(runIntervals(15, _ -> 1)).isSorted().allMatch(count -> count < noisyCount);
+        assertThat(runIntervals(25, _ -> 1)).endsWith(MAX_IN_FLIGHT);
+    }
+
+    @Test
     void shouldNotRaiseALimitThatWasNeverReached() {
         for (int interval = 0; interval < 10; interval++) {
             endInterval(1);
