@@ -32,8 +32,8 @@ import javax.sql.DataSource;
 /** Runs each workflow as one db-scheduler task instance, which is rescheduled after each step. Thread-safe. */
 @SuppressWarnings("deprecation") // Scheduler.schedule equals scheduleIfNotExists, which releases before 14 lack.
 public final class DbSchedulerHost implements EngineHost {
-    /** Polls and heartbeats must not wait for a connection behind the workers. */
-    private static final int POOL_SIZE = SchedulerFactory.THREAD_COUNT + 3;
+    /** In a cell, polls and heartbeats must not wait for a connection behind workers whose requests are held. */
+    private static final int POOL_SIZE = SchedulerFactory.MIN_THREAD_COUNT + 3;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     /** A completed workflow stays scheduled for this time, so that db-scheduler rejects a second start of its id. */

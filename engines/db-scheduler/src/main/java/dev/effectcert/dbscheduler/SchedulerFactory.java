@@ -23,7 +23,14 @@ final class SchedulerFactory {
         SINGLE_STATEMENT
     }
 
-    static final int THREAD_COUNT = 5;
+    static final int MIN_THREAD_COUNT = 5;
+    /**
+     * A poll picks one execution for each free thread. All polls contend for the head of the queue, so a larger deployment
+     * needs fewer and larger ones.
+     */
+    private static final int HOSTS_PER_THREAD = 8;
+
+    private static final int MAX_THREAD_COUNT = 25;
     private static final Duration EXPECTED_STEP_DURATION = Duration.ofMillis(200);
     private static final int MIN_PREFETCHED_PER_THREAD = 2;
     private static final int MAX_PREFETCHED_PER_THREAD = 10;
@@ -41,11 +48,12 @@ final class SchedulerFactory {
     static Scheduler createScheduler(HostEnvironment environment, DataSource dataSource, Task<?>... tasks) {
         Duration pollingInterval =
                 POLLING_INTERVAL_PER_HOST.multipliedBy(Math.max(environment.getHostCount(), MIN_POLLING_HOST_COUNT));
+        int threadCount = Math.clamp(environment.getHostCount() / HOSTS_PER_THREAD, MIN_THREAD_COUNT, MAX_THREAD_COUNT);
         SchedulerBuilder builder = Scheduler.create(DispatchFilter.filterPolls(dataSource), tasks)
                 .schedulerName(new SchedulerName.Fixed("host-" + environment.getHostId()))
                 .serializer(new JacksonSerializer(Json.MAPPER))
-                .threads(THREAD_COUNT)
-                .executorService(DispatchedPoll.createExecutor(THREAD_COUNT))
+                .threads(threadCount)
+                .executorService(DispatchedPoll.createExecutor(threadCount))
                 .statsRegistry(DispatchedPoll.STALE_CANDIDATE_LISTENER)
                 .pollingInterval(pollingInterval)
                 .heartbeatInterval(HEARTBEAT_INTERVAL);
