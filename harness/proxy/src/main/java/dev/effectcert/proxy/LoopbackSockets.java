@@ -108,7 +108,10 @@ final class LoopbackSockets implements AutoCloseable {
                 .connect(
                         destination.server(),
                         destination.client() == null ? null : new InetSocketAddress(destination.client(), 0));
-        channels.add(connecting.channel());
+        // If the network has ended, no socket was opened, and a closed group would throw on its placeholder.
+        if (connecting.channel().isOpen()) {
+            channels.add(connecting.channel());
+        }
         var _ = connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
                 SocketChannel channel = (SocketChannel) connecting.channel();
