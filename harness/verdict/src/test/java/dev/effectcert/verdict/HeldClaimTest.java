@@ -1,5 +1,10 @@
 package dev.effectcert.verdict;
 
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionRecorded;
+import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 
@@ -36,6 +41,20 @@ class HeldClaimTest {
     @CsvSource({"2600, UNJUSTIFIED_REPEAT", "13000, EXPLAINED_REPEAT"})
     void shouldFailAClaimThatReachedTheStoreOnceADependentStepHadBegun(long dependentMs, Reason expected) {
         scriptHeldMessage("claim", true, 20_000).sendNeighbor(1, B, dependentMs).assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, UNJUSTIFIED_REPEAT", "1, EXPLAINED_REPEAT"})
+    void shouldNotDateAClaimByTheHeldClaimOfASibling(int holdingIndex, Reason expected) {
+        StepScript script = scriptHeldMessage("claim", true, 2600);
+        Experiment delay = CellScript.createExperiment(ActionKind.DELAY_MESSAGE);
+
+        script.addEvent(-20, new BatchStarted(List.of(delay, delay)))
+                .addEvent(-10, new WorkflowDeclared(script.history.plan.getWorkflowOfStep(script.step), "own", List.of()))
+                .addEvent(
+                        12_009,
+                        ActionRecorded.create(holdingIndex, new MessageHeld(A, "claim", true, false, 0, false, 12_004_000_000L)))
+                .assertRepeat(expected);
     }
 
     @Test

@@ -72,6 +72,11 @@ final class BatchRecords {
         return selectRecords(findIndexOfWorkflow(workflow).orElse(0));
     }
 
+    boolean isSiblingFault(RecordId record, int workflow) {
+        Set<Integer> owners = ownersByFaultRecord.get(record);
+        return owners != null && findIndexOfWorkflow(workflow).stream().noneMatch(owners::contains);
+    }
+
     private OptionalInt findIndexOfWorkflow(int workflow) {
         return IntStream.range(0, workflows.size())
                 .filter(index -> workflows.get(index).index() == workflow)

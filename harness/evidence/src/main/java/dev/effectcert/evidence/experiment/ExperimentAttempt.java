@@ -94,6 +94,15 @@ public record ExperimentAttempt(
         return List.copyOf(view.values());
     }
 
+    /** Returns whether {@code record} is that of a fault in a batch, and not of the experiment that tested {@code workflow}. */
+    public static boolean isSiblingFault(List<EvidenceRecord> cellRecords, RecordId record, int workflow) {
+        return listWindows(cellRecords).stream()
+                .filter(window -> window.getFirst().event() instanceof BatchStarted
+                        && window.getFirst().id().compareTo(record) < 0
+                        && window.getLast().id().compareTo(record) >= 0)
+                .anyMatch(window -> new BatchRecords(window).isSiblingFault(record, workflow));
+    }
+
     /** Lists the records of each experiment that ran alone, and of each batch. */
     private static List<List<EvidenceRecord>> listWindows(List<EvidenceRecord> cellRecords) {
         List<List<EvidenceRecord>> windows = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.model;
 
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -33,6 +34,8 @@ record ClaimOrder(RunHistory history, PlannedWorkflow workflow, Premises premise
         return facts.stream()
                 .filter(hold -> hold.kind() == Kind.CLAIM_REQUEST_HOLD && claimableNs <= hold.getStartNs() + delayNs)
                 .filter(hold -> finishedNs <= hold.getEndNs() && hold.getEndNs() - delayNs <= startNs)
+                // In a batch, the host can wait at the claim of another workflow.
+                .filter(hold -> !ExperimentAttempt.isSiblingFault(history.log().getRecords(), hold.records().getFirst(), workflow.index()))
                 // Another delay can have held a claim that the host had made by another request.
                 .filter(hold -> premises.needsProof() || !isStartDelayed(facts, hold, startNs))
                 .max(Comparator.comparingLong(Fact::getEndNs));
