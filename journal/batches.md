@@ -60,8 +60,6 @@ A batch has at most 64 experiments, because one work item must fit a document of
 
 Batches do not span traces. Merging them would save about a third of the batches, but each would then wait for the slowest trace.
 
-PLAN_TABLE
-
 The seeded experiments that run alone are one for each action of each trace, and not one for each action of the run. A sibling can hide a defect of timers that it would not hide
 in a plain workflow, as when its own timer wakes the poller.
 
@@ -69,7 +67,3 @@ Independent draws of the second fault give almost every pair a key of its own. N
 Each pair is as likely as before, and the count is equal, but one run has fewer combinations of two actions. The draw does not depend on `batchSize`, so both kinds of run have the same experiments.
 
 `batchSize` bears on `certifying` like the other settings: a smaller value is stricter. The built-in value is the largest that a profile may have, so every value certifies.
-
-## Detection
-
-DETECTION

@@ -33,9 +33,12 @@ class BatchFindingTest {
         assertThat(readOutput("replay %s %s --output again".formatted(run, finding.id()), 1))
                 .doesNotContain("in its batch");
         assertThat(readOutput(
-                        "replay %s %s --engine reference:derived-child-id --output fixed".formatted(run, finding.id()), 0))
+                        "replay %s %s --engine reference:derived-child-id --output fixed".formatted(run, finding.id()),
+                        0))
                 .contains("in its batch");
-        assertThat(Bundle.open(directory.resolve("fixed/batch/evidence")).getRun().replayBatch())
+        assertThat(Bundle.open(directory.resolve("fixed/batch/evidence"))
+                        .getRun()
+                        .replayBatch())
                 .hasSizeGreaterThan(1);
         assertThat(readVerdict(directory.resolve("fixed/batch"))
                         .coverage()

@@ -1,16 +1,16 @@
 package dev.effectcert.verdict;
 
-import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
-import dev.effectcert.evidence.event.ExperimentEvent.ActionRecorded;
-import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
-import dev.effectcert.plan.experiment.ActionKind;
-import dev.effectcert.plan.experiment.Experiment;
 import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionRecorded;
+import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.LinkEvent.ClaimRaced;
 import dev.effectcert.evidence.event.LinkEvent.ClaimState;
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,10 +50,12 @@ class HeldClaimTest {
         Experiment delay = CellScript.createExperiment(ActionKind.DELAY_MESSAGE);
 
         script.addEvent(-20, new BatchStarted(List.of(delay, delay)))
-                .addEvent(-10, new WorkflowDeclared(script.history.plan.getWorkflowOfStep(script.step), "own", List.of()))
+                .addEvent(
+                        -10, new WorkflowDeclared(script.history.plan.getWorkflowOfStep(script.step), "own", List.of()))
                 .addEvent(
                         12_009,
-                        ActionRecorded.create(holdingIndex, new MessageHeld(A, "claim", true, false, 0, false, 12_004_000_000L)))
+                        ActionRecorded.create(
+                                holdingIndex, new MessageHeld(A, "claim", true, false, 0, false, 12_004_000_000L)))
                 .assertRepeat(expected);
     }
 

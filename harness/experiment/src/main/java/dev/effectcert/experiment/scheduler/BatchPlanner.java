@@ -37,8 +37,9 @@ record BatchPlanner(long seed, int batchSize, Set<Experiment> scenarios) {
 
     /** A sibling can hide a defect, as when it renews a shared lease. So for each action, one seeded experiment runs alone. */
     List<List<Job>> planBatches(List<Job> jobs) {
-        Comparator<Job> order =
-                Comparator.comparing((Job job) -> !job.required()).thenComparingInt(job -> job.experiment().injections().size()).thenComparingLong(this::drawRank);
+        Comparator<Job> order = Comparator.comparing((Job job) -> !job.required())
+                .thenComparingInt(job -> job.experiment().injections().size())
+                .thenComparingLong(this::drawRank);
         Map<ActionKind, Job> samples = jobs.stream()
                 .filter(job -> findKey(job).isPresent())
                 .collect(Collectors.toMap(

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.model;
 
-import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
@@ -35,7 +35,8 @@ record ClaimOrder(RunHistory history, PlannedWorkflow workflow, Premises premise
                 .filter(hold -> hold.kind() == Kind.CLAIM_REQUEST_HOLD && claimableNs <= hold.getStartNs() + delayNs)
                 .filter(hold -> finishedNs <= hold.getEndNs() && hold.getEndNs() - delayNs <= startNs)
                 // In a batch, the host can wait at the claim of another workflow.
-                .filter(hold -> !ExperimentAttempt.isSiblingFault(history.log().getRecords(), hold.records().getFirst(), workflow.index()))
+                .filter(hold -> !ExperimentAttempt.isSiblingFault(
+                        history.log().getRecords(), hold.records().getFirst(), workflow.index()))
                 // Another delay can have held a claim that the host had made by another request.
                 .filter(hold -> premises.needsProof() || !isStartDelayed(facts, hold, startNs))
                 .max(Comparator.comparingLong(Fact::getEndNs));
