@@ -144,7 +144,7 @@ class RoundTest {
         cell.advanceClock(0);
         Response ack = cell.storeEffect(0, 2);
 
-        cell.recorder.timeNs += Duration.ofMillis(260).toNanos();
+        cell.recorder.timeNs = Duration.ofMillis(260).toNanos();
         cell.advanceClock(0);
 
         assertThat(listApplied(cell)).containsExactly(0);
