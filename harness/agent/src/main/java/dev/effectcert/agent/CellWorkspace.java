@@ -2,8 +2,8 @@ package dev.effectcert.agent;
 
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.experiment.cell.SupervisedCell;
+import dev.effectcert.experiment.interpreter.SharedObservations;
 import dev.effectcert.experiment.run.RunContext;
-import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.proxy.LinkProxy;
@@ -20,7 +20,7 @@ final class CellWorkspace implements AutoCloseable {
     private final Workspace workspace;
     private final Vertx gatewayVertx = VertxRuntime.createVertx(GATEWAY_EVENT_LOOP_COUNT);
     private final LinkProxy proxy;
-    private final IdleTraffic idleTraffic = new IdleTraffic();
+    private final SharedObservations observations = new SharedObservations();
 
     /** Owns {@code workspace}. */
     CellWorkspace(Workspace workspace, RunAssignment assignment, Plan plan, JsonClient client) {
@@ -52,7 +52,7 @@ final class CellWorkspace implements AutoCloseable {
                 context,
                 proxy,
                 context.createLauncher(workspace.getDirectory(), workspace.getSandbox(), Experiment.HOST_COUNT),
-                idleTraffic);
+                observations);
     }
 
     @Override

@@ -9,13 +9,13 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.interpreter.CellExplorer;
 import dev.effectcert.experiment.interpreter.RoundQueue;
+import dev.effectcert.experiment.interpreter.SharedObservations;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.experiment.scheduler.RetryRules;
-import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.SurvivedFaults;
@@ -66,19 +66,19 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private volatile boolean isSpent;
 
     private SupervisedCell(
-            RunContext context, IdleTraffic sharedIdleTraffic, Function<TaskScope, ProcessCell> cellFactory) {
+            RunContext context, SharedObservations observations, Function<TaskScope, ProcessCell> cellFactory) {
         runTasks = context.tasks();
         outcomes = new CellOutcomes(context.share().run(), context.plan());
         tasks = runTasks.openChildScope(this::handleFailure);
         cell = cellFactory.apply(tasks);
-        explorer = new CellExplorer(cell, context.plan(), cell::listRecords, sharedIdleTraffic);
+        explorer = new CellExplorer(cell, context.plan(), cell::listRecords, observations);
     }
 
     /** Starts no process. The cell owns {@code launcher}. */
     public static SupervisedCell createCell(
-            int number, RunContext context, LinkProxy proxy, EngineLauncher launcher, IdleTraffic sharedIdleTraffic) {
+            int number, RunContext context, LinkProxy proxy, EngineLauncher launcher, SharedObservations observations) {
         return new SupervisedCell(
-                context, sharedIdleTraffic, tasks -> new ProcessCell(number, context, proxy, launcher, tasks));
+                context, observations, tasks -> new ProcessCell(number, context, proxy, launcher, tasks));
     }
 
     public JobRunner createJobRunner(ExperimentPlanner planner) {

@@ -43,6 +43,11 @@ record Approach(Point point, Start start, int requestCount, boolean isSlow) {
         }
     }
 
+    static Approach createWithoutMessage(Point point) {
+        boolean isWait = point.kind() == Point.Kind.WAIT;
+        return new Approach(point, isWait || point.kind() == Point.Kind.EFFECT ? Start.GATE : Start.POINT, 0, isWait);
+    }
+
     Wave getWave() {
         return switch (point.kind()) {
             case REQUEST -> requestCount > 1 ? Wave.LATER_REQUESTS : Wave.FIRST_REQUESTS;

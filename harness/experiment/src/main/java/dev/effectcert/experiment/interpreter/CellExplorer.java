@@ -9,7 +9,6 @@ import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.trace.IdleTraffic;
@@ -30,9 +29,7 @@ import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
 import dev.effectcert.supervisor.task.Waits;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,9 +39,6 @@ public final class CellExplorer {
 
     private static final Experiment CLEAN_CHECK =
             new Experiment(new WorkflowShape(1, false, 0, 0, 0), Precondition.NONE, List.of());
-    /** More workflows would not reach their points within the parking time. */
-    private static final int MAX_ROUND_SIZE = 32;
-
     private static final Experiment DISPATCHED_WORKFLOW = new Experiment(
             WorkflowShape.TWO_STEPS,
             Precondition.NONE,
@@ -56,23 +50,18 @@ public final class CellExplorer {
     private final IdleTraffic idleTraffic = new IdleTraffic();
     private final IdleTraffic sharedIdleTraffic;
     private final ResubmissionQueue resubmissions = new ResubmissionQueue();
-    private final Map<WorkflowShape, DryRun> dryRuns = new HashMap<>();
-    private int workerCount;
-    private boolean isWorkerCountFinal;
+    private final RoundPlanner rounds;
     private boolean needsIdleBaseline;
     private boolean needsClaimSearch;
 
-    /**
-     * Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic.
-     *
-     * @param sharedIdleTraffic collects what the run's cells on this agent have observed before their traces
-     */
+    /** Must be called before the processes of {@code cell} start, since their start-up is part of the idle traffic. */
     public CellExplorer(
-            Cell cell, Plan plan, Supplier<List<EvidenceRecord>> cellRecords, IdleTraffic sharedIdleTraffic) {
-        this.sharedIdleTraffic = sharedIdleTraffic;
+            Cell cell, Plan plan, Supplier<List<EvidenceRecord>> cellRecords, SharedObservations observations) {
+        sharedIdleTraffic = observations.getIdleTraffic();
         this.cell = cell;
         this.cellRecords = cellRecords;
         times = new HoldTimes(plan);
+        rounds = new RoundPlanner(cell, times, idleTraffic, cellRecords, observations);
         needsIdleBaseline = !plan.hasOnlyScenarios();
         // A request that wins a dispatch says nothing about the host that a server then selects.
         needsClaimSearch = !plan.getManifest().hasServerAssignment();
@@ -116,64 +105,14 @@ public final class CellExplorer {
     /** Divides {@code experiments}, which have one {@link BatchKey}, into rounds. May leave fault-free workflows unfinished. */
     public RoundQueue planRounds(List<Experiment> experiments) {
         ensureIdleBaseline(experiments.getFirst(), /* isTraced= */ false);
-        // A spare worker lets the owner itself run a step twice. The rivals have enough for all takeovers.
-        int spareCount = experiments.getFirst().precondition() == Precondition.SECOND_WORKFLOW ? 2 : 1;
-        int neededCount = Math.min(experiments.size(), MAX_ROUND_SIZE) + spareCount;
-        Map<Experiment, List<?>> slowPoints = new HashMap<>();
-        experiments.forEach(experiment -> slowPoints.put(experiment, listSlowPoints(experiment)));
-        if (!isWorkerCountFinal && neededCount > workerCount) {
-            probeWorkers(neededCount);
-        }
-        return new RoundQueue(experiments, slowPoints::get, Math.min(workerCount - spareCount, MAX_ROUND_SIZE));
-    }
-
-    /** A stall can make one probe count too few. */
-    private void probeWorkers(int maxCount) {
-        int previousCount = workerCount;
-        WorkerProbe probe = new WorkerProbe(cell, maxCount, times.getReactionTime());
-        cell.setListener(probe);
-        Waits.runBlocking(() -> workerCount = Math.max(previousCount, probe.runInRealTime()));
-        isWorkerCountFinal = workerCount == previousCount && workerCount > 0;
-    }
-
-    /** Workflows arrive at a slow point together only if it is the same point of the same workflow. */
-    private List<?> listSlowPoints(Experiment experiment) {
-        return experiment.injections().stream()
-                .filter(BatchKey::isShared)
-                .map(Injection::point)
-                .map(point -> findApproach(experiment.workflow(), point).isSlow()
-                        ? List.of(experiment.workflow(), point)
-                        : List.of())
-                .toList();
-    }
-
-    private Approach findApproach(WorkflowShape shape, Point point) {
-        DryRun dryRun = dryRuns.get(shape);
-        if (dryRun == null) {
-            dryRun = new DryRun(shape, cell.getRecorder(), times.getSettleTime());
-            if (point.kind().isMessage()) {
-                dryRuns.put(shape, dryRun);
-                Interpreter interpreter = new Interpreter(
-                        cell,
-                        times,
-                        new MessageHolds(cell, idleTraffic),
-                        new BackgroundWorkflows(cell),
-                        dryRun,
-                        new Experiment(shape, Precondition.NONE, List.of()),
-                        /* isTraced= */ false);
-                cell.setListener(interpreter);
-                cell.getInterception().setInterceptor(interpreter);
-                Waits.runBlocking(interpreter::runInRealTime);
-            }
-        }
-        return dryRun.findApproach(point);
+        return rounds.planRounds(experiments);
     }
 
     /** Is to a round from {@link #planRounds} what {@link #runExperiment} is to one experiment. */
     public void runRound(List<Experiment> experiments) {
         experiments.forEach(this::ensureClaimSearch);
         cell.getRecorder().recordEvent(new BatchStarted(experiments));
-        Round round = new Round(cell, times, idleTraffic, experiments, this::findApproach);
+        Round round = new Round(cell, times, idleTraffic, experiments, rounds::findApproach);
         cell.setListener(round);
         cell.getInterception().setInterceptor(round);
         Waits.runBlocking(round::runInRealTime);

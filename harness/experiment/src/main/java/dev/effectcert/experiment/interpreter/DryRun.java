@@ -29,15 +29,16 @@ final class DryRun implements Siblings {
         events.add(new TimedEvent(points, clock.getTimeNs()));
     }
 
-    synchronized Approach findApproach(Point point) {
-        return switch (point.kind()) {
-            case REQUEST, REPLY, PUSH -> findMessageApproach(point);
-            case EFFECT, WAIT -> new Approach(point, Start.GATE, 0, /* isSlow= */ point.kind() == Point.Kind.WAIT);
-            default -> new Approach(point, Start.POINT, 0, /* isSlow= */ false);
-        };
+    synchronized boolean hasSlowPoint() {
+        return events.stream()
+                .map(event -> event.points().getFirst())
+                .anyMatch(point -> point.kind().isMessage()
+                        && point.filter() == Point.Filter.NAMES_WORKFLOW
+                        && findApproach(point).isSlow());
     }
 
-    private Approach findMessageApproach(Point point) {
+    /** {@code point} must be a message. */
+    synchronized Approach findApproach(Point point) {
         Start start = Start.SUBMISSION;
         long startNs = 0;
         int requestCount = 0;

@@ -27,9 +27,11 @@ class DryRunTest {
                         commit,
                         Point.atStep(Kind.EFFECT, 0))
                 .forEach(point -> run.observeEvent(List.of(point)));
+        assertThat(run.hasSlowPoint()).isFalse();
         cell.advanceClock(300);
         run.observeEvent(List.of(poll));
 
+        assertThat(run.hasSlowPoint()).isTrue();
         assertThat(run.findApproach(claim)).isEqualTo(new Approach(claim, Start.SUBMISSION, 2, false));
         assertThat(run.findApproach(commit)).isEqualTo(new Approach(commit, Start.GATE, 1, false));
         assertThat(run.findApproach(poll)).isEqualTo(new Approach(poll, Start.ACK, 0, true));

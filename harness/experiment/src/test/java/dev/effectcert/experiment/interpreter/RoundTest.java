@@ -425,10 +425,13 @@ class RoundTest {
     }
 
     private static Approach findApproach(Point point) {
+        if (!point.kind().isMessage()) {
+            return Approach.createWithoutMessage(point);
+        }
         Start start = switch (point.shape()) {
             case "create" -> Start.SUBMISSION;
             case "finish" -> Start.ACK;
-            default -> point.kind() == Point.Kind.GATE ? Start.POINT : Start.GATE;
+            default -> Start.GATE;
         };
         return new Approach(point, start, 1, /* isSlow= */ false);
     }

@@ -7,10 +7,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerProbeTest {
+    @Test
+    void shouldTakeACountForTheLimitOnlyOnceTwoProbesHaveFoundIt() {
+        SharedObservations observations = new SharedObservations();
+        observations.addProbe(2, 8);
+        observations.addProbe(5, 8);
+        observations.addProbe(3, 8);
+        assertThat(observations.needsProbe(5)).isFalse();
+        assertThat(observations.needsProbe(8)).isTrue();
+
+        observations.addProbe(5, 8);
+
+        assertThat(observations.needsProbe(8)).isFalse();
+        assertThat(observations.getWorkerCount()).isEqualTo(5);
+    }
+
     @ParameterizedTest
     @CsvSource({"2, 0", "15, 5", "1000, 8"})
     void shouldReturnAThirdOfTheStepsThatRunAtOnceAndOpenTheirGates(int totalWorkerCount, int expectedCount) {
