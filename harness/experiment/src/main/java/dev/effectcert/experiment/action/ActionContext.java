@@ -21,8 +21,7 @@ public record ActionContext(
         TestedWorkflow workflow,
         BackgroundWorkflows background,
         Point point,
-        Trigger trigger,
-        boolean hasSiblings) {
+        Trigger trigger) {
     public int getHost() {
         return trigger.sender().host();
     }

@@ -1,11 +1,9 @@
 package dev.effectcert.experiment.action;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
-import dev.effectcert.evidence.event.Event;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +27,7 @@ final class WithholdAck implements Action {
         }
         withheldAck = ack;
         step = attempt.step();
-        fault = new ProcessFault(context.cell()
-                .withholdAck(attempt.sender(), attempt.step(), ack, /* reservesHost= */ !context.hasSiblings()));
+        fault = new ProcessFault(context.cell().withholdAck(attempt.sender(), attempt.step(), ack));
         return true;
     }
 
@@ -56,11 +53,6 @@ final class WithholdAck implements Action {
         return timings.ackTimeout()
                 .plus(timings.redeliveryHorizon())
                 .plus(context.times().getReactionTime());
-    }
-
-    @Override
-    public List<Event> listEvents() {
-        return Objects.requireNonNull(fault).listEvents();
     }
 
     @Override

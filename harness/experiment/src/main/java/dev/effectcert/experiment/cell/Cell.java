@@ -89,12 +89,8 @@ public interface Cell {
     /** Crashes, pauses or isolates {@code member}. If it is null, a partition holds the links between all members. */
     CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step);
 
-    /**
-     * Withholds {@code ack}, from {@link CellListener#onAttemptStored}. Healing closes its connection.
-     *
-     * @param reservesHost whether the host meanwhile counts as under a fault, and so takes no other
-     */
-    CellFault withholdAck(Sender sender, int step, PendingResponse ack, boolean reservesHost);
+    /** Withholds {@code ack}, from {@link CellListener#onAttemptStored}. Healing closes its connection. */
+    CellFault withholdAck(Sender sender, int step, PendingResponse ack);
 
     /** Sets the wall clock of {@code host} to the machine's plus {@code offset}. Completes with whether the host saw that. */
     CompletableFuture<Boolean> shiftHostClock(int host, Duration offset);

@@ -43,7 +43,7 @@ final class CellFaults {
         this.agent = agent;
     }
 
-    CellFault applyHostFault(HostFault request, boolean reservesHost, BiFunction<Fault, Host, AppliedFault> applier) {
+    CellFault applyHostFault(HostFault request, BiFunction<Fault, Host, AppliedFault> applier) {
         Host host = deployment.getHost(request.host());
         Fault.Role role = request.anchor() == Fault.Anchor.WORKFLOW_STARTED ? Fault.Role.HOST_SET : Fault.Role.EXECUTOR;
         return injectFault(
@@ -57,8 +57,7 @@ final class CellFaults {
                         List.of(request.host()),
                         request.partition(),
                         0),
-                fault -> applyFault(
-                        fault, reservesHost ? List.of(host) : List.of(), () -> List.of(applier.apply(fault, host))));
+                fault -> applyFault(fault, List.of(host), () -> List.of(applier.apply(fault, host))));
     }
 
     CellFault crashServices(int step) {
@@ -136,7 +135,7 @@ final class CellFaults {
         FaultLog log = new FaultLog(recorder, List.of(fault));
         List<? extends Supervisor> reserved =
                 targets.stream().filter(Supervisor::tryReserve).toList();
-        if ((hosts.isEmpty() && targets.isEmpty()) || reserved.size() < targets.size()) {
+        if (targets.isEmpty() || reserved.size() < targets.size()) {
             reserved.forEach(Supervisor::releaseReservation);
             log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
             return Optional.empty();

@@ -316,9 +316,7 @@ final class ProcessCell implements Cell, AutoCloseable {
     @Override
     public CellFault injectFault(HostFault fault) {
         return faults.applyHostFault(
-                fault,
-                /* reservesHost= */ true,
-                (declared, host) -> AppliedFault.applyToHost(declared, host, plan, gateway));
+                fault, (declared, host) -> AppliedFault.applyToHost(declared, host, plan, gateway));
     }
 
     @Override
@@ -352,12 +350,11 @@ final class ProcessCell implements Cell, AutoCloseable {
     }
 
     @Override
-    public CellFault withholdAck(Sender sender, int step, PendingResponse ack, boolean reservesHost) {
+    public CellFault withholdAck(Sender sender, int step, PendingResponse ack) {
         boolean wasSenderWaiting = ack.isConnectionOpen();
         CompletableFuture<Boolean> withheld = new CompletableFuture<>();
         CellFault fault = faults.applyHostFault(
                 new HostFault(Fault.Kind.WITHHELD_ACK, sender.host(), Fault.Anchor.EFFECT_STORED, step, null),
-                reservesHost,
                 (_, _) -> new AppliedFault(withheld, () -> {
                     ack.closeConnection();
                     withheld.complete(wasSenderWaiting);

@@ -395,8 +395,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 workflow,
                 background,
                 injections.findNextPoint().orElseThrow(),
-                trigger,
-                /* hasSiblings= */ siblings.getBatchIndex() != null));
+                trigger));
     }
 
     private boolean holdsGate(Gate gate) {

@@ -465,7 +465,7 @@ final class FakeCell implements Cell, Interception {
     }
 
     @Override
-    public CellFault withholdAck(Sender sender, int step, PendingResponse ack, boolean reservesHost) {
+    public CellFault withholdAck(Sender sender, int step, PendingResponse ack) {
         return injectFault("withhold " + sender.host(), sender.host());
     }
 

@@ -397,13 +397,17 @@ class RoundTest {
                 List.of(
                         createExperiment(new Injection(
                                 Point.atStep(Point.Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, AT_ONCE)),
-                        createExperiment(new Injection(EFFECT, ActionKind.DROP_ACK, AT_ONCE))),
+                        createExperiment(new Injection(GATE, ActionKind.FAIL_BODY, AT_ONCE))),
                 RoundTest::findApproach);
 
         assertThat(cell.sendAttempt(0, 2)).isEmpty();
         assertThat(cell.sendAttempt(1, 0)).contains(Refusal.UNAVAILABLE);
         assertThat(cell.storeEffect(1, 0).state).isEqualTo("sent");
-        assertThat(cell.storeEffect(0, 2).state).isEqualTo("dropped");
+        List<Response> gates = List.of(cell.enterGate(1, 1), cell.enterGate(0, 2));
+        cell.advanceClock(0);
+        assertThat(gates).extracting(gate -> gate.state).containsExactly("sent", "failed");
+        cell.storeEffect(1, 1);
+        cell.storeEffect(0, 3);
 
         cell.completedWorkflows.add(0);
         assertThat(cell.advanceClock(2000)).isFalse();

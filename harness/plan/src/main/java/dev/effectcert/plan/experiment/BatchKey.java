@@ -57,11 +57,7 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
         return switch (action) {
             case ANSWER_UNAVAILABLE,
                     ANSWER_TOO_MANY_REQUESTS,
-                    CLOSE_RECEIVER_CONNECTION,
                     EXHAUST_RETRIES,
-                    DROP_ACK,
-                    WITHHOLD_ACK,
-                    WITHHOLD_ALL_ACKS,
                     REJECT_REQUEST,
                     SUBMIT_AGAIN,
                     SUBMIT_TO_OTHER_HOST,
@@ -77,6 +73,8 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
                     DELAY_MESSAGE,
                     DROP_MESSAGE -> Sharing.HOST;
             case CRASH_SERVICES, CRASH_ALL_HOSTS, STOP_ALL_HOSTS -> Sharing.CELL;
+            // A host may pipeline its effects, so these would close or block the connection of every sibling.
+            case CLOSE_RECEIVER_CONNECTION, DROP_ACK, WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> Sharing.EXCLUSIVE;
             default -> Sharing.EXCLUSIVE;
         };
     }
@@ -119,7 +117,6 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
         if (!isShared(injection)) {
             boolean isBrief = release == Release.AT_ONCE
                     && action != ActionKind.EXHAUST_RETRIES
-                    && action != ActionKind.WITHHOLD_ALL_ACKS
                     && action != ActionKind.HOLD_STEP;
             return new Stage(null, isBrief || isLast ? Release.AT_ONCE : Release.PAST_TIMEOUTS, null);
         }

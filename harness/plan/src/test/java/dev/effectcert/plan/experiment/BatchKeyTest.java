@@ -50,6 +50,8 @@ class BatchKeyTest {
 
         assertThat(List.of(
                         createExperiment(CRASH).withPowerLoss(),
+                        createExperiment(
+                                new Injection(Point.atStep(Kind.EFFECT, 0), ActionKind.DROP_ACK, Release.AT_ONCE)),
                         createExperiment(new Injection(anonymousRequest, ActionKind.CRASH_HOST, Release.AT_ONCE)),
                         createExperiment(new Injection(GATE, ActionKind.DROP_NEXT_REQUESTS, Release.AT_ONCE)),
                         new Experiment(WorkflowShape.TWO_STEPS, Precondition.BURST, List.of(CRASH))))
