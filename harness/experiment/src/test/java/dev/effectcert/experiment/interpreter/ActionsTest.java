@@ -51,7 +51,7 @@ class ActionsTest {
         FakeCell cell = new FakeCell(new Injection(EFFECT, action, Release.PAST_TIMEOUTS));
         cell.storeEffect(1, 0).isOpen = false;
 
-        cell.advanceClock(3490);
+        cell.advanceClock(4240);
         assertThat(cell.calls).contains(expectedCall).doesNotContain("heal " + expectedCall);
         cell.advanceClock(10);
         assertThat(cell.calls).contains("heal " + expectedCall);
@@ -88,7 +88,7 @@ class ActionsTest {
         FakeCell cell = new FakeCell(new Injection(EFFECT, ActionKind.STOP_HOST_BEFORE_ACK, Release.PAST_TIMEOUTS));
         List<FakeCell.Response> acks = List.of(cell.storeEffect(1, 0), cell.storeEffect(1, 0), cell.storeEffect(2, 0));
 
-        cell.advanceClock(3490);
+        cell.advanceClock(4240);
         assertThat(cell.calls).contains("stop 1");
         assertThat(acks).map(ack -> ack.state).containsExactly("held", "held", "sent");
         cell.advanceClock(10);
@@ -138,7 +138,7 @@ class ActionsTest {
         FakeCell cell = new FakeCell(new Injection(GATE, action, Release.PAST_TIMEOUTS));
 
         cell.enterGate(1, 0);
-        cell.advanceClock(3490);
+        cell.advanceClock(4240);
         assertThat(cell.calls)
                 .contains("shift %d by %d ms".formatted(host, expectedSkewMs))
                 .doesNotContain("shift " + host + " by 0 ms");
@@ -243,7 +243,7 @@ class ActionsTest {
         cell.advanceClock(10);
         cell.sendRequest(1, "poll");
         cell.sendRequest(2, "poll");
-        cell.advanceClock(3490);
+        cell.advanceClock(4240);
         assertThat(cell.releasedRounds).isEmpty();
 
         cell.advanceClock(10);
@@ -423,7 +423,7 @@ class ActionsTest {
                 new Injection(Point.WAIT_END, ActionKind.CRASH_HOST, Release.PAST_TIMEOUTS));
 
         cell.storeEffect(1, 0);
-        cell.advanceClock(4240);
+        cell.advanceClock(4990);
         assertThat(cell.calls).containsExactly("submit 0 to 0", "pause 0", "pause 2");
 
         cell.advanceClock(30);
@@ -487,7 +487,7 @@ class ActionsTest {
         IntConsumer gateEntry = host -> gates.add(
                 cell.enterGate(host, cell.workflows.get(gates.size() + 1).firstStep()));
         IntStream.of(0, 1, 1, 2).forEach(gateEntry);
-        cell.advanceClock(3600);
+        cell.advanceClock(4350);
         IntStream.of(0, 1).forEach(gateEntry);
 
         cell.advanceClock(9800);
@@ -506,7 +506,7 @@ class ActionsTest {
         }
         assertThat(cell.calls).doesNotContain("submit 0 to 0");
 
-        cell.advanceClock(3600);
+        cell.advanceClock(4350);
         assertThat(cell.calls).contains("submit 0 to 0");
         assertThat(gates).allMatch(gate -> gate.state.equals("held"));
 

@@ -248,7 +248,7 @@ class InterpreterTest {
         cell.advanceClock(2500);
 
         Response successor = cell.enterGate(1, 0);
-        cell.advanceClock(3400);
+        cell.advanceClock(4150);
         assertThat(cell.heldMessages).isEmpty();
         assertThat(successor.state).isEqualTo("held");
 
@@ -323,7 +323,7 @@ class InterpreterTest {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE));
         Response owner = cell.enterGate(0, 0);
 
-        cell.advanceClock(3490);
+        cell.advanceClock(4240);
         assertThat(owner.state).isEqualTo("held");
         cell.advanceClock(10);
         assertThat(owner.state).isEqualTo("sent");
@@ -351,7 +351,7 @@ class InterpreterTest {
         cell.storeEffect(0, 0);
         cell.enterGate(0, 1);
 
-        cell.advanceClock(3490);
+        cell.advanceClock(4240);
         assertThat(cell.calls).doesNotContain("crash 0");
         cell.advanceClock(10);
         assertThat(cell.calls).contains("crash 0");
@@ -371,7 +371,7 @@ class InterpreterTest {
         cell.storeEffect(0, 1);
         cell.isCompleted = true;
 
-        assertThat(cell.advanceClock(3400)).isFalse();
+        assertThat(cell.advanceClock(4150)).isFalse();
         assertThat(gates).allMatch(gate -> gate.state.equals("held"));
         assertThat(cell.advanceClock(100)).isTrue();
         assertThat(gates).allMatch(gate -> gate.state.equals("sent"));

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LongLeaseTest {
     /** The second row is a lease of 30 s that is renewed halfway. In the third, no lease outlasts {@code recoveryDeadline}. */
     @ParameterizedTest
-    @CsvSource({"2, 12, 4", "15, 36, 31", "250, 410, 410", "290, 300, 436"})
-    void shouldHoldAFaultUntilTheWholeLeaseHasExpired(int takeoverSeconds, int deadlineSeconds, int expectedSeconds) {
+    @CsvSource({"2, 12, 4500", "15, 36, 30500", "250, 410, 410000", "290, 300, 436000"})
+    void shouldHoldAFaultUntilTheWholeLeaseHasExpired(int takeoverSeconds, int deadlineSeconds, int expectedMs) {
         Duration deadline = Duration.ofSeconds(deadlineSeconds);
         Manifest manifest = new Manifest(
                 "engine",
@@ -33,7 +33,7 @@ class LongLeaseTest {
 
         HoldTimes times = new HoldTimes(Plan.create(1, Profiles.load(Profiles.QUICK), manifest));
 
-        assertThat(times.getExpiryTime()).hasSeconds(expectedSeconds);
+        assertThat(times.getExpiryTime()).hasMillis(expectedMs);
         assertThat(times.getHoldTimeout()).isGreaterThanOrEqualTo(times.getExpiryTime());
     }
 }

@@ -33,7 +33,7 @@ class RejectRequestsTest {
     void shouldRejectTheEqualRequestsOfOneHostUntilTheRelease() {
         FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.REJECT_EQUAL_REQUESTS, Release.PAST_TIMEOUTS));
         assertThat(cell.sendRequest(2, CLAIM_REQUEST)).isEqualTo(Decision.REJECT);
-        cell.advanceClock(3400);
+        cell.advanceClock(4150);
 
         assertThat(cell.sendRequest(2, CLAIM_REQUEST)).isEqualTo(Decision.REJECT);
         assertThat(cell.sendRequest(2, "renew")).isEqualTo(Decision.PASS);
@@ -50,7 +50,7 @@ class RejectRequestsTest {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.REJECT_ALL_REQUESTS, Release.PAST_TIMEOUTS));
         cell.enterGate(1, 0);
 
-        cell.advanceClock(4000);
+        cell.advanceClock(4750);
 
         assertThat(cell.listEvents(ActionInapplicable.class)).hasSize(1);
         assertThat(cell.listEvents(RejectionsEnded.class)).isEmpty();

@@ -220,7 +220,7 @@ class RoundTest {
         cell.advanceClock(2300);
         cell.enterGate(1, 0);
 
-        cell.advanceClock(3510);
+        cell.advanceClock(4260);
 
         assertThat(cell.calls).contains("heal pause 0");
         assertThat(cell.listEvents(ActionInapplicable.class))
@@ -257,7 +257,7 @@ class RoundTest {
         cell.storeEffect(0, 0);
         cell.enterGate(0, 1);
 
-        cell.advanceClock(3490);
+        cell.advanceClock(4240);
         assertThat(cell.calls).containsExactly("submit 0 to 0");
         cell.advanceClock(10);
         assertThat(cell.calls).containsExactly("submit 0 to 0", "submit 1 to 0");
@@ -381,7 +381,7 @@ class RoundTest {
         cell.enterGate(0, 2);
         cell.advanceClock(2300);
         cell.enterGate(1, 1);
-        cell.advanceClock(1500);
+        cell.advanceClock(2250);
 
         cell.enterGate(1, 3);
         cell.advanceClock(0);

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The durations of an experiment, which all derive from the engine's declared timings. */
 public record HoldTimes(Plan plan) {
-    private static final Duration MAX_SHORT_LEASE = Duration.ofSeconds(6);
-
     /** Returns a hold that stays far below every declared timeout, even if it ends late. */
     public Duration getBriefHold() {
         return plan.getSettleTime().dividedBy(2);
@@ -57,16 +55,16 @@ public record HoldTimes(Plan plan) {
 
     /**
      * Returns a time in which a lease expires, an ack times out, and a host reacts to that. A lease that is renewed halfway lasts
-     * twice {@code takeoverTimeout}. The reaction time covers most of that difference only for a short one.
+     * twice {@code takeoverTimeout}, but none outlasts {@code recoveryDeadline}.
      */
     public Duration getExpiryTime() {
         Duration expiry = plan.getOverrunTime().plus(getReactionTime());
         Duration takeoverTimeout = getTimings().takeoverTimeout();
-        if (takeoverTimeout == null || takeoverTimeout.compareTo(MAX_SHORT_LEASE) <= 0) {
+        if (takeoverTimeout == null) {
             return expiry;
         }
         Duration wholeLease = Collections.min(List.of(
-                takeoverTimeout.multipliedBy(2).plus(getReactionTime()),
+                takeoverTimeout.multipliedBy(2).plus(getSettleTime()),
                 getTimings().recoveryDeadline()));
         return Collections.max(List.of(expiry, wholeLease));
     }
