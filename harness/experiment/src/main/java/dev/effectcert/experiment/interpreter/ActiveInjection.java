@@ -103,7 +103,11 @@ final class ActiveInjection {
 
     /** Returns whether the fault is in effect, and would stay so without siblings. */
     boolean awaitsRelease() {
-        return state == State.IN_EFFECT && !isReleaseDue;
+        return state == State.IN_EFFECT && !isReleaseDue && awaitedGate == null;
+    }
+
+    boolean awaitsSharedRelease() {
+        return state == State.IN_EFFECT && awaitedGate != null;
     }
 
     boolean isHealing() {

@@ -201,6 +201,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
         return injections.streamStarted().filter(ActiveInjection::awaitsRelease).count();
     }
 
+    synchronized boolean awaitsSharedRelease() {
+        return injections.streamStarted().anyMatch(ActiveInjection::awaitsSharedRelease);
+    }
+
     synchronized boolean hasUnhealedFault() {
         return injections.streamStarted().anyMatch(injection -> !injection.isApplying() && !injection.isHealed());
     }

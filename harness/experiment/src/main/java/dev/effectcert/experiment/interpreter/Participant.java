@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <em>parked</em>: it waits at its point for the shared fault. Not thread-safe.
  */
 final class Participant {
+    private record Arrival(Stopwatch age, long faultCount) {}
+
     private final Interpreter interpreter;
     private final Experiment experiment;
     private final int injectionIndex;
@@ -36,7 +38,7 @@ final class Participant {
 
     private @Nullable Stopwatch holdAge;
     private @Nullable SharedAction action;
-    private @Nullable Long faultCountAtArrival;
+    private @Nullable Arrival arrival;
     private @Nullable Gate latestGate;
     private boolean maySubmit;
     private boolean hasSentAttempt;
@@ -118,10 +120,12 @@ final class Participant {
 
     /** Called when the workflow is at its point. Returns whether it must pass it, and await the next heartbeat. */
     boolean skipPoint() {
-        if (isReleased
-                || !approach.isMessageAfterGate()
-                || streamHeldGates().findAny().isEmpty()) {
+        if (isReleased || !approach.isMessageAfterGate()) {
             return false;
+        }
+        if (streamHeldGates().findAny().isEmpty()) {
+            // Only a recovery has messages that the dry run lacks and that precede the gate.
+            return injectionIndex == 0;
         }
         skippedTimesNs.add(clock.getTimeNs());
         noteArrival();
@@ -216,10 +220,16 @@ final class Participant {
                 || (wave == approach.getFirstWave() ? hasSentAttempt : wave != Wave.GATEWAY_POINTS);
     }
 
-    /** Returns whether the wait for the others has changed nothing: no earlier fault has ended, and no step has begun again. */
-    boolean isUndisturbed() {
-        return Objects.equals(faultCountAtArrival, interpreter.countUnreleasedFaults())
+    /** Returns whether the wait for the others has changed nothing: no earlier fault has ended in a long one, and no step has begun again. */
+    boolean isUndisturbed(Duration briefTime) {
+        Arrival first = Objects.requireNonNull(arrival);
+        return (!first.age().hasReached(briefTime) || first.faultCount() == interpreter.countUnreleasedFaults())
                 && (injectionIndex > 0 || interpreter.listHeldGates().stream().noneMatch(Gate::isRepeat));
+    }
+
+    /** Returns whether the workflow has arrived while an earlier fault still awaits its release. */
+    boolean waitsUnderFault() {
+        return arrival != null && interpreter.countUnreleasedFaults() > 0;
     }
 
     /** The workflow goes on without any further fault of its own. */
@@ -238,6 +248,11 @@ final class Participant {
         interpreter.recordInapplicability(injectionIndex, cause);
     }
 
+    /** Returns whether an earlier fault keeps the workflow at a gate until that is released for all. */
+    boolean awaitsSharedRelease() {
+        return interpreter.awaitsSharedRelease();
+    }
+
     boolean isDropped() {
         return isDropped;
     }
@@ -251,8 +266,8 @@ final class Participant {
     }
 
     private void noteArrival() {
-        if (faultCountAtArrival == null) {
-            faultCountAtArrival = interpreter.countUnreleasedFaults();
+        if (arrival == null) {
+            arrival = new Arrival(new Stopwatch(clock), interpreter.countUnreleasedFaults());
         }
     }
 

@@ -116,9 +116,12 @@ final class Rendezvous {
             sinceProgress.restart();
         }
         boolean awaitsLongApproach = pending.stream().anyMatch(Participant::hasLongApproach);
+        // Those who wait under the earlier fault would keep it from its release, which the others await.
+        boolean isDeadlocked = participants.stream().anyMatch(Participant::waitsUnderFault)
+                && pending.stream().anyMatch(Participant::awaitsSharedRelease);
         boolean isOverdue = (isFirst || arrivalCount > 0)
                 && sinceProgress.hasReached(
-                        awaitsLongApproach
+                        awaitsLongApproach && !isDeadlocked
                                 ? longApproachTime
                                 : times.getReactionTime().multipliedBy(2));
         if (isOverdue) {
@@ -231,7 +234,7 @@ final class Rendezvous {
         phase = Phase.APPLIED;
         rivals.releasePolls();
         dropParticipants(participant -> !participant.isParked()
-                || !participant.isUndisturbed()
+                || !participant.isUndisturbed(times.getSettleTime())
                 || participant.findHoldTime().orElse(Duration.ZERO).compareTo(times.getSettleTime()) > 0);
         if (hitsOneHost()) {
             findMostFrequent(participants.stream().map(Rendezvous::getSender))

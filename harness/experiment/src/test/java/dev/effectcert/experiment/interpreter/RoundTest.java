@@ -372,6 +372,50 @@ class RoundTest {
     }
 
     @Test
+    void shouldLandASecondFaultAtTheGateThatReleasesTheFirst() {
+        Experiment pair = createExperiment(
+                new Injection(EFFECT, CRASH_HOST, SUCCESSOR_AT_GATE), new Injection(SECOND_GATE, CRASH_HOST, AT_ONCE));
+        FakeCell cell = new FakeCell(List.of(pair, pair), RoundTest::findApproach);
+        List.of(0, 2).forEach(step -> cell.enterGate(0, step));
+        cell.advanceClock(0);
+        List.of(0, 2).forEach(step -> cell.storeEffect(0, step));
+        cell.advanceClock(2300);
+
+        cell.enterGate(1, 1);
+        cell.advanceClock(400);
+        cell.enterGate(1, 3);
+        cell.advanceClock(0);
+
+        assertThat(listApplied(cell)).containsExactly(0, 1, 0, 1);
+    }
+
+    @Test
+    void shouldNotAwaitAWorkflowThatOnlyTheReleaseOfTheFirstFaultLetsGoOn() {
+        Injection crash = new Injection(Point.atStep(Point.Kind.EFFECT, 1), CRASH_HOST, AT_ONCE);
+        FakeCell cell = new FakeCell(
+                Stream.of(GATE, SECOND_GATE)
+                        .map(point ->
+                                createExperiment(new Injection(point, PAUSE_HOST, Release.NEXT_STEP_AT_GATE), crash))
+                        .toList(),
+                RoundTest::findApproach);
+        List.of(0, 3).forEach(step -> cell.enterGate(0, step));
+        cell.advanceClock(2300);
+        cell.enterGate(1, 1);
+        Response repeatedGate = cell.enterGate(1, 3);
+
+        cell.advanceClock(1000);
+
+        assertThat(repeatedGate.state).isEqualTo("sent");
+    }
+
+    @Test
+    void shouldPassAHeartbeatThatComesBeforeTheGate() {
+        FakeCell cell = startRound(CRASH_HOST, AT_ONCE, HEARTBEAT, GATE);
+
+        assertThat(cell.sendRequest(0, "renew workflow-0")).isEqualTo(Decision.PASS);
+    }
+
+    @Test
     void shouldNotLandASecondFaultThatSiblingsHaveDelayedBeyondTheFirst() {
         Experiment pair = createExperiment(
                 new Injection(GATE, PAUSE_HOST, Release.PAST_TIMEOUTS),

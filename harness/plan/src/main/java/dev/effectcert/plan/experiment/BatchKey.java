@@ -91,9 +91,18 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
                 && experiment.workflow().stepCount() <= MAX_STEP_COUNT
                 && experiment.workflow().waitKind() != WaitKind.TICK
                 && !experiment.injections().isEmpty()
+                && !hasSharedActionAfterDelay(experiment.injections())
                 && experiment.injections().stream()
                         .allMatch(injection ->
                                 classifyAction(injection.action()) != Sharing.EXCLUSIVE && canSharePoint(injection));
+    }
+
+    /** The recoveries from different delays take such different times that the workflows rarely meet again. */
+    private static boolean hasSharedActionAfterDelay(List<Injection> injections) {
+        return injections.stream()
+                .dropWhile(injection -> injection.action() != ActionKind.DELAY_MESSAGE)
+                .skip(1)
+                .anyMatch(BatchKey::isShared);
     }
 
     private static boolean canSharePoint(Injection injection) {

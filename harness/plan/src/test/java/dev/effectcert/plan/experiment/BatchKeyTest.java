@@ -37,6 +37,14 @@ class BatchKeyTest {
     }
 
     @Test
+    void shouldGiveNoKeyToASharedFaultAfterADelay() {
+        Injection delay = new Injection(REQUEST, ActionKind.DELAY_MESSAGE, Release.COMPLETION);
+
+        assertThat(BatchKey.findKey(createExperiment(delay, CRASH))).isEmpty();
+        assertThat(BatchKey.findKey(createExperiment(CRASH, delay))).isPresent();
+    }
+
+    @Test
     void shouldGiveOneKeyToAllSequencesOfPrivateActions() {
         Injection slowStep = new Injection(GATE, ActionKind.HOLD_STEP, Release.COMPLETION);
 
