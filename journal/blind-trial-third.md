@@ -22,6 +22,8 @@ Each row was committed before any fix for it.
 | `correct-release-on-refusal` | 1 | pass | pass |  | 826 | 564 |
 | `correct-sentinel-checkpoints` | 1 | pass | **fail** | unjustified-repeat | 109 | 609 |
 | `correct-sentinel-outbox` | 1 | pass | **No verdict** | Stopped at 123 of 1,802 experiments | | 1003 |
+| `correct-upgrade-checksum` | 1 | pass | pass |  | 0 | 692 |
+| `correct-upgrade-dual-lock` | 1 | pass | pass |  | 460 | 350 |
 | `fsync-before-flush` | 1 | fail | fail | repeated-effect | 0 | 120 |
 | `ignored-wait-count` | 1 | fail | fail | repeated-effect | 0 | 206 |
 | `periodic-fsync` | 1 | fail | fail | unjustified-repeat | 62 | 78 |
@@ -39,3 +41,4 @@ Each row was committed before any fix for it.
 | `unsynced-directory` | 1 | fail | **pass** |  | 0 | 434 |
 | `upgrade-lock-key` | 1 | fail | fail | unjustified-repeat | 0 | 41 |
 | `upgrade-logical-id` | 1 | fail | fail | repeated-effect, unstable-logical-id | 134 | 146 |
+| `upgrade-required-checksum` | 1 | fail | **pass** |  | 0 | 613 |
