@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * are dropped. Not thread-safe.
  */
 final class Rendezvous {
+    /** Fewer connections are more likely to have fixed roles, such as a client's and a worker's. */
+    private static final int MIN_POOL_SIZE = 3;
+
     private enum Phase {
         /** The workflows run to the starts of their approaches. */
         GATHERING,
@@ -243,6 +246,7 @@ final class Rendezvous {
         }
         if (action == ActionKind.DELAY_MESSAGE) {
             dropForeignHeartbeats();
+            freeOneConnection();
         }
         if (participants.isEmpty()) {
             return;
@@ -267,6 +271,17 @@ final class Rendezvous {
         dropParticipants(participant -> participant.isPeriodic()
                 && connectionIds.stream()
                         .anyMatch(id -> id != getMessage(participant).connectionId()));
+    }
+
+    /** The delays may have exhausted a pool, and a host without a connection could show no defect. */
+    private void freeOneConnection() {
+        List<Long> connectionIds = participants.stream()
+                .map(participant -> getMessage(participant).connectionId())
+                .distinct()
+                .toList();
+        if (connectionIds.size() >= MIN_POOL_SIZE) {
+            dropParticipants(participant -> getMessage(participant).connectionId() == connectionIds.getLast());
+        }
     }
 
     private void dropParticipants(Predicate<Participant> isDropped) {

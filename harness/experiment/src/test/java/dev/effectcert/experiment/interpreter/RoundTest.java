@@ -330,6 +330,18 @@ class RoundTest {
     }
 
     @Test
+    void shouldLeaveOneConnectionOfAPoolFreeDuringTheDelays() {
+        FakeCell cell = startRound(DELAY_MESSAGE, COMPLETION, CREATE_REQUEST, CREATE_REQUEST, CREATE_REQUEST);
+        cell.advanceClock(0);
+        List.of(0, 1, 2).forEach(index -> cell.sendRequest(0, "create workflow-" + index));
+
+        cell.advanceClock(0);
+
+        assertThat(listApplied(cell)).containsExactly(0, 1);
+        assertThat(cell.heldMessages).hasSize(2);
+    }
+
+    @Test
     void shouldDropAllMessagesTogether() {
         FakeCell cell = startRound(ActionKind.DROP_MESSAGE, AT_ONCE, CREATE_REPLY, CREATE_REQUEST);
         cell.advanceClock(0);
