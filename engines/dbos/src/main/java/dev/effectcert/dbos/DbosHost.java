@@ -32,8 +32,10 @@ import java.util.stream.IntStream;
  * call of {@link DBOS#startWorkflow}. Thread-safe.
  */
 public final class DbosHost implements EngineHost {
-    /** DBOS's notification listener keeps one of these connections. */
-    private static final int POOL_SIZE = 5;
+    /** DBOS's default. Its notification listener keeps one of these connections. */
+    private static final int POOL_SIZE = 10;
+    /** With more hosts, the two pools of each could exceed the connections of the built-in PostgreSQL. */
+    private static final int MAX_HOST_COUNT_FOR_FULL_POOL = 20;
     /** By default, a host that is over a minute old notices a new schedule only after up to 30 s. */
     private static final Duration SCHEDULE_POLLING_INTERVAL = Duration.ofSeconds(1);
 
@@ -43,8 +45,9 @@ public final class DbosHost implements EngineHost {
 
     private DbosHost(HostEnvironment environment, String executorId) {
         gateway = new GatewayClient(environment, StepBody.ACK_TIMEOUT);
+        int poolSize = environment.getHostCount() <= MAX_HOST_COUNT_FOR_FULL_POOL ? POOL_SIZE : POOL_SIZE / 2;
         dbos = new DBOS(DBOSConfig.defaults("effectcert")
-                .withDataSource(Postgres.createDataSource(environment, POOL_SIZE, DispatchScope::isClaiming))
+                .withDataSource(Postgres.createDataSource(environment, poolSize, DispatchScope::isClaiming))
                 .withSchedulerPollingInterval(SCHEDULE_POLLING_INTERVAL)
                 .withExecutorId(executorId));
         stepSequence = DurableStepSequence.registerProxy(dbos, gateway);
