@@ -181,15 +181,11 @@ final class Round implements CellListener, MessageInterceptor {
 
     @Override
     public synchronized Decision interceptMessage(Message message) {
-        members.forEach(member -> member.transcript.addMessage(message));
         boolean isHeld = false;
         for (Member member : members) {
-            Decision decision = member.interpreter.interceptMessage(message);
-            if (decision == Decision.REJECT && !isHeld) {
-                return decision;
-            }
-            // A message that is held is not rejected, so that experiment does not land.
-            isHeld |= decision == Decision.HOLD;
+            member.transcript.addMessage(message);
+            // No action of a batch rejects or resets a message on its arrival.
+            isHeld |= member.interpreter.interceptMessage(message) == Decision.HOLD;
         }
         if (isHeld) {
             notifyAll();

@@ -58,7 +58,6 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
             case ANSWER_UNAVAILABLE,
                     ANSWER_TOO_MANY_REQUESTS,
                     EXHAUST_RETRIES,
-                    REJECT_REQUEST,
                     SUBMIT_AGAIN,
                     SUBMIT_TO_OTHER_HOST,
                     SEND_SIGNAL,
@@ -75,6 +74,9 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
             case CRASH_SERVICES, CRASH_ALL_HOSTS, STOP_ALL_HOSTS -> Sharing.CELL;
             // A host may pipeline its effects, so these would close or block the connection of every sibling.
             case CLOSE_RECEIVER_CONNECTION, DROP_ACK, WITHHOLD_ACK, WITHHOLD_ALL_ACKS -> Sharing.EXCLUSIVE;
+            // The error would also undo the writes of siblings that the transaction was still to make, but name none of
+            // them.
+            case REJECT_REQUEST -> Sharing.EXCLUSIVE;
             default -> Sharing.EXCLUSIVE;
         };
     }

@@ -49,7 +49,7 @@ class BatchKeyTest {
         Injection slowStep = new Injection(GATE, ActionKind.HOLD_STEP, Release.COMPLETION);
 
         assertThat(getKey(slowStep))
-                .isEqualTo(getKey(new Injection(REQUEST, ActionKind.REJECT_REQUEST, Release.AT_ONCE), slowStep));
+                .isEqualTo(getKey(new Injection(REQUEST, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE), slowStep));
     }
 
     @Test
@@ -58,6 +58,7 @@ class BatchKeyTest {
 
         assertThat(List.of(
                         createExperiment(CRASH).withPowerLoss(),
+                        createExperiment(new Injection(REQUEST, ActionKind.REJECT_REQUEST, Release.AT_ONCE)),
                         createExperiment(
                                 new Injection(Point.atStep(Kind.EFFECT, 0), ActionKind.DROP_ACK, Release.AT_ONCE)),
                         createExperiment(new Injection(anonymousRequest, ActionKind.CRASH_HOST, Release.AT_ONCE)),
