@@ -7,6 +7,7 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directory the path of its manifest's directory, relative to that of the run's manifest; empty once published
  */
-public record PreviousBuild(String buildDigest, @Nullable String version, HostSpec host, String directory) {
+public record PreviousBuild(
+        String buildDigest, @Nullable String version, HostSpec host, List<Capability> capabilities, String directory) {
     private static final FieldChecks CHECKS = new FieldChecks("the manifest of --upgrade-from");
 
     public static PreviousBuild create(String buildDigest, Manifest manifest, String directory) {
-        return new PreviousBuild(buildDigest, manifest.version(), manifest.host(), directory);
+        return new PreviousBuild(buildDigest, manifest.version(), manifest.host(), manifest.capabilities(), directory);
     }
 
     /** Refuses a {@code previous} build whose hosts cannot run on the services of {@code next}, or be judged by its manifest. */

@@ -96,7 +96,9 @@ public record RunDescription(
 
     /** A pass needs all of these under any profile, since the certificate names both builds. */
     public List<Experiment> listUpgradeExperiments() {
-        return upgradeFrom == null || replay != null ? List.of() : UpgradeExperiments.listExperiments(manifest);
+        return upgradeFrom == null || replay != null
+                ? List.of()
+                : UpgradeExperiments.listExperiments(manifest, upgradeFrom.capabilities());
     }
 
     public RunDescription withReplay(@Nullable Experiment experiment) {

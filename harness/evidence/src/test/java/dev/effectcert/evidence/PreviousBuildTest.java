@@ -60,7 +60,7 @@ class PreviousBuildTest {
         RunDescription run = plainRun.withUpgradeFrom(PreviousBuild.create("sha256:old", previous, "../secret-path"));
 
         assertThat(plainRun.listUpgradeExperiments()).isEmpty();
-        assertThat(run.listUpgradeExperiments()).hasSize(8).allMatch(Experiment::hasUpgrade);
+        assertThat(run.listUpgradeExperiments()).hasSize(12).allMatch(Experiment::hasUpgrade);
         assertThat(Json.encode(run.redactEnvironment()))
                 .asString()
                 .contains("sha256:new", "sha256:old")

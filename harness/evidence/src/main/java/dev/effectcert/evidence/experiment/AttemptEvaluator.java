@@ -203,7 +203,7 @@ final class AttemptEvaluator {
         return switch (action) {
             case DELAY_MESSAGE, RACE_POLLS, STAGGER_POLLS -> MessageHeld.class;
             case DROP_MESSAGE, DROP_NEXT_REQUESTS, RESET_CONNECTIONS -> ConnectionsReset.class;
-            case UPGRADE_HOST, UPGRADE_OTHER_HOST, UPGRADE_ALL_HOSTS -> HostUpgraded.class;
+            case UPGRADE_HOST, UPGRADE_OTHER_HOST, UPGRADE_ALL_HOSTS, CRASH_AND_UPGRADE_ALL_HOSTS -> HostUpgraded.class;
             case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS -> RequestRejected.class;
             case CRASH_HOST,
                     STOP_ALL_HOSTS,

@@ -47,12 +47,13 @@ public final class Actions {
             case REJECT_REQUEST -> new RejectRequests(context, RejectRequests.Scope.REQUEST);
             case REJECT_EQUAL_REQUESTS -> new RejectRequests(context, RejectRequests.Scope.SHAPE);
             case REJECT_ALL_REQUESTS -> new RejectRequests(context, RejectRequests.Scope.ALL);
-            case UPGRADE_HOST -> new UpgradeHosts(context, host -> host == context.getHost());
+            case UPGRADE_HOST -> new UpgradeHosts(context, Fault.Kind.STOP, host -> host == context.getHost());
             case UPGRADE_OTHER_HOST -> {
                 int otherHost = chooseOtherHost(cell, context.getHost());
-                yield new UpgradeHosts(context, host -> host == otherHost);
+                yield new UpgradeHosts(context, Fault.Kind.STOP, host -> host == otherHost);
             }
-            case UPGRADE_ALL_HOSTS -> new UpgradeHosts(context, _ -> true);
+            case CRASH_AND_UPGRADE_ALL_HOSTS -> new UpgradeHosts(context, Fault.Kind.CRASH, _ -> true);
+            case UPGRADE_ALL_HOSTS -> new UpgradeHosts(context, Fault.Kind.STOP, _ -> true);
             case STOP_ALL_HOSTS -> new StopAllHosts(context);
             case RESET_CONNECTIONS -> new ResetConnections(context, () -> cell.resetConnections(context.getHost()));
             case RESTART_OTHER_HOST -> endOtherHost(context, Fault.Kind.CRASH);

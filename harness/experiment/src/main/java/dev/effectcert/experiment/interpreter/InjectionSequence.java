@@ -84,7 +84,9 @@ final class InjectionSequence {
         return planned.stream()
                 .limit(started.size())
                 .map(Injection::action)
-                .anyMatch(action -> action == ActionKind.CRASH_HOST || action == ActionKind.CRASH_ALL_HOSTS);
+                .anyMatch(action -> action == ActionKind.CRASH_HOST
+                        || action == ActionKind.CRASH_ALL_HOSTS
+                        || action == ActionKind.CRASH_AND_UPGRADE_ALL_HOSTS);
     }
 
     Stream<ActiveInjection> streamStarted() {

@@ -87,7 +87,7 @@ final class ActionCatalog {
             // CapabilityEnumerator chooses their points.
             case CRASH_ALL_HOSTS, SEND_SIGNAL -> false;
             // UpgradeExperiments lists these.
-            case UPGRADE_HOST, UPGRADE_OTHER_HOST, UPGRADE_ALL_HOSTS -> false;
+            case UPGRADE_HOST, UPGRADE_OTHER_HOST, UPGRADE_ALL_HOSTS, CRASH_AND_UPGRADE_ALL_HOSTS -> false;
             // StoreErrorEnumerator lists these.
             case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS, STOP_ALL_HOSTS -> false;
             // FaultSequences adds these after another fault.

@@ -25,6 +25,7 @@ public enum ActionKind {
     UPGRADE_HOST("upgrade the host"),
     UPGRADE_OTHER_HOST("upgrade another host"),
     UPGRADE_ALL_HOSTS("upgrade every host"),
+    CRASH_AND_UPGRADE_ALL_HOSTS("crash every host and restart it as the new build"),
     STOP_ALL_HOSTS("stop every host gracefully"),
     RESET_CONNECTIONS("reset the host's connections"),
     RESTART_OTHER_HOST("crash another host"),

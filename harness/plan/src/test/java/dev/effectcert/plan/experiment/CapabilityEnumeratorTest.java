@@ -24,6 +24,18 @@ class CapabilityEnumeratorTest {
     }
 
     @Test
+    void shouldUpgradeOnlyInWaitsThatBothBuildsDeclare() {
+        Manifest timersOnly = Manifests.load(Path.of("../../engines/variants/copied-timer.yaml"));
+
+        assertThat(List.of(
+                        UpgradeExperiments.listExperiments(MANIFEST, timersOnly.capabilities()),
+                        UpgradeExperiments.listExperiments(timersOnly, MANIFEST.capabilities())))
+                .allSatisfy(experiments -> assertThat(experiments)
+                        .map(experiment -> experiment.workflow().waitKind())
+                        .containsOnly(null, WaitKind.LONG_TIMER));
+    }
+
+    @Test
     void shouldRequireFaultsOfAChildAndOfBothHostsThatMayHaveItsParent() {
         Manifest manifest = Manifests.load(Path.of("../../engines/variants/derived-child-id.yaml"));
         assertThat(CapabilityEnumerator.listBases(manifest)).containsExactly(ChildEnumerator.BASE);

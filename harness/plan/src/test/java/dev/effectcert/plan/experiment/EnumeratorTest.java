@@ -45,7 +45,7 @@ class EnumeratorTest {
                         Stream.concat(
                                 ScenarioCatalog.listScenarios(MANIFEST, 1).stream()
                                         .map(Scenario::experiment),
-                                UpgradeExperiments.listExperiments(MANIFEST).stream()))
+                                UpgradeExperiments.listExperiments(MANIFEST, List.of()).stream()))
                 .toList();
 
         assertThat(withScenarios)
