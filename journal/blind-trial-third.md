@@ -42,3 +42,4 @@ Each row was committed before any fix for it.
 | `upgrade-lock-key` | 1 | fail | fail | unjustified-repeat | 0 | 41 |
 | `upgrade-logical-id` | 1 | fail | fail | repeated-effect, unstable-logical-id | 134 | 146 |
 | `upgrade-required-checksum` | 1 | fail | **pass** |  | 0 | 613 |
+| `workflow-wide-retry` | 1 | fail | **pass** |  | 820 | 529 |
