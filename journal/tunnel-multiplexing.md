@@ -43,3 +43,21 @@ A message now costs what it does on a local link. A round trip without load gain
 - All trunks of an agent still share one Vert.x event loop in each direction, for TLS.
 - A target that is unknown on the other agent now resets the tunnel, as a stopped service always did. Before, it was refused.
 - No run had two machines, packet loss or delay.
+
+## Packets at a moderate rate
+
+**Wrong guess.** The 11 µs above hold only at saturation, where many messages share a write. On [eight agents](lab-speed.md), the services' agent used a whole core during the idle races, and the
+network's own daemons another. At a few thousand messages a second nearly each one has its own packet, TLS record and two handovers between sleeping threads.
+
+`TunnelBenchmark#measureDistantAgent` sends 5,000 requests a second from 50 hosts, open loop, with mutual TLS, through a relay that adds 4 ms. It ran on 4 cores, with the event loops of an 8-core agent.
+Each figure is a JVM's third repetition, and the first and third rows ran twice, alternately. CPU is that of both agents, and excludes what a virtual network spends on a packet.
+
+| Trunks | Writes to a trunk | Packets for a round trip | CPU for a round trip | Mean latency |
+|---|---|---|---|---|
+| 4, as before | At once | 1.75; 1.56 | 165; 177 µs | 6.1; 6.9 ms |
+| 2 | At once | 1.52 | 154 µs | 5.8 ms |
+| 2, chosen | At most one in 1 ms | 0.68; 0.66 | 106; 125 µs | 7.3; 7.9 ms |
+| 1 | At most one in 1 ms | 0.32 | 103 µs | 8.8 ms |
+
+So spacing the writes saves 60% of the packets and a third of the CPU, and costs 1.1 ms. One trunk halves the packets again, but one event loop would bound a fast engine on 8 cores.
+The wait applies only from a round trip of 2 ms, because on a fast network it would multiply the time for which a transaction holds its locks. A load that the pacing holds at its minimum is bound by latency, and may lose a little. No run on several machines has measured either effect.

@@ -19,6 +19,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.net.NetSocket;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +31,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The TCP proxy between one run's hosts on this agent and their services and peers. Thread-safe. */
 public final class LinkProxy implements AutoCloseable {
     private static final int MAX_EVENT_LOOPS = 8;
+    private static final int CORES_PER_TRUNK = 4;
 
     private final LinkSettings settings;
     private final LinkRoutes routes;
@@ -120,7 +123,7 @@ public final class LinkProxy implements AutoCloseable {
 
     /** Opens the links of {@code host}, which has the network namespace {@code network}. Blocks. */
     public HostLinks openLinks(int host, Network network) {
-        EventLoop eventLoop = eventLoops.next();
+        EventLoop eventLoop = selectEventLoop(host);
         HostLinks links = createHostLinks(host, eventLoop);
         nodeLinks.openHostLinks(host, network, eventLoop, links);
         linksByHost.put(host, links);
@@ -143,7 +146,7 @@ public final class LinkProxy implements AutoCloseable {
 
     /** Opens the listening ports of {@code host}, which stay open across its restarts. Blocks. */
     public HostLinks openLinks(int host) {
-        EventLoop eventLoop = eventLoops.next();
+        EventLoop eventLoop = selectEventLoop(host);
         HostLinks links = createHostLinks(host, eventLoop);
         for (ServiceSpec service : settings.manifest().services()) {
             LinkTarget target = new LinkTarget.Service(service.name());
@@ -245,6 +248,19 @@ public final class LinkProxy implements AutoCloseable {
         eventLoops.forEach(eventLoop -> {
             var _ = eventLoop.submit(() -> {}).syncUninterruptibly();
         });
+    }
+
+    /** Each event loop has a trunk of its own, so hosts whose services are on another agent use few, and share their packets. */
+    private EventLoop selectEventLoop(int host) {
+        boolean hasRemoteService = settings.manifest().services().stream()
+                .anyMatch(service -> routes.findRoute(new LinkTarget.Service(service.name())) instanceof Route.Remote);
+        if (!hasRemoteService) {
+            return eventLoops.next();
+        }
+        List<EventExecutor> trunkLoops = StreamSupport.stream(eventLoops.spliterator(), false)
+                .limit(Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_TRUNK))
+                .toList();
+        return (EventLoop) trunkLoops.get(host % trunkLoops.size());
     }
 
     private HostLinks createHostLinks(int host, EventLoop eventLoop) {

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * and sends pings. One event loop of the proxy owns it, with the connections of all its tunnels.
  */
 final class Trunk {
+    // A packet costs both machines more than a message does. From this round trip on, a wait for further messages
+    // matters little.
+    private static final long MIN_DISTANT_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private final EventLoop eventLoop;
     private final TunnelFrames frames;
     private final Runnable onBroken;
@@ -48,7 +52,9 @@ final class Trunk {
         pingTimer = eventLoop.scheduleWithFixedDelay(
                 () -> {
                     if (pings.checkTrunk()) {
-                        frames.writeFrame(Frame.createControl(FrameType.PING, 0));
+                        boolean isDistant = pings.getMinRoundTripNs() >= MIN_DISTANT_ROUND_TRIP_NS;
+                        frames.setSpacedWrites(isDistant);
+                        frames.writeFrame(Frame.createPing(isDistant));
                     }
                 },
                 pings.getPeriodNs(),
@@ -83,7 +89,10 @@ final class Trunk {
         }
         switch (frame.type()) {
             case OPEN -> acceptor.accept(frame.payload().toString(StandardCharsets.UTF_8), addTunnel(frame.tunnelId()));
-            case PING -> frames.writeFrame(Frame.createControl(FrameType.PONG, 0));
+            case PING -> {
+                frames.setSpacedWrites(frame.number() != 0);
+                frames.writeFrame(Frame.createControl(FrameType.PONG, 0));
+            }
             case PONG -> pongHandler.run();
             case DATA, END_OF_FILE, RESET, CREDIT -> {
                 // Frames are still in transit when this end resets a tunnel.

@@ -8,6 +8,7 @@ import io.vertx.core.net.NetSocket;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class TunnelFrames {
     private static final int HEADER_BYTES = 1 + 2 * Integer.BYTES;
     private static final List<FrameType> TYPES = List.of(FrameType.values());
+    // The shortest timer of an event loop.
+    private static final long MIN_WRITE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final NetSocket socket;
     private final EventLoop eventLoop;
     private final ByteBuf input = Unpooled.buffer();
     private @Nullable Buffer output;
+    private boolean spacesWrites;
+    private long lastWriteNs;
 
     /** The order is part of the protocol, whose version is in the path of {@link TunnelServer}. */
     enum FrameType {
@@ -33,6 +38,7 @@ final class TunnelFrames {
         RESET,
         /** The receiver has passed on that number of bytes. */
         CREDIT,
+        /** The number is 1 if both ends should space their writes. */
         PING,
         PONG
     }
@@ -41,6 +47,10 @@ final class TunnelFrames {
     record Frame(FrameType type, int tunnelId, int number, ByteBuf payload) {
         static Frame createControl(FrameType type, int tunnelId) {
             return new Frame(type, tunnelId, 0, Unpooled.EMPTY_BUFFER);
+        }
+
+        static Frame createPing(boolean spacesWrites) {
+            return new Frame(FrameType.PING, 0, spacesWrites ? 1 : 0, Unpooled.EMPTY_BUFFER);
         }
 
         static Frame createCredit(int tunnelId, int byteCount) {
@@ -67,10 +77,15 @@ final class TunnelFrames {
         socket.write(Buffer.buffer(0)).onFailure(_ -> runOnEventLoop(endHandler));
     }
 
+    /** If {@code isSpaced}, a frame that closely follows a write waits a millisecond for further frames. */
+    void setSpacedWrites(boolean isSpaced) {
+        spacesWrites = isSpaced;
+    }
+
     void writeFrame(Frame frame) {
         if (output == null) {
             output = Buffer.buffer();
-            runOnEventLoop(this::flushOutput);
+            scheduleFlush();
         }
         output.appendByte((byte) TYPES.indexOf(frame.type()))
                 .appendInt(frame.tunnelId())
@@ -78,7 +93,18 @@ final class TunnelFrames {
                 .appendBytes(frame.payload().array());
     }
 
+    private void scheduleFlush() {
+        long delayNs = lastWriteNs + MIN_WRITE_INTERVAL_NS - System.nanoTime();
+        if (spacesWrites && delayNs > 0 && !eventLoop.isShuttingDown()) {
+            // The listener also runs if a shutdown cancels the timer.
+            var _ = eventLoop.schedule(() -> {}, delayNs, TimeUnit.NANOSECONDS).addListener(_ -> flushOutput());
+        } else {
+            runOnEventLoop(this::flushOutput);
+        }
+    }
+
     private void flushOutput() {
+        lastWriteNs = System.nanoTime();
         socket.write(Objects.requireNonNull(output));
         output = null;
     }
@@ -90,7 +116,7 @@ final class TunnelFrames {
             FrameType type = TYPES.get(input.readByte());
             int tunnelId = input.readInt();
             int number = input.readInt();
-            int payloadBytes = type == FrameType.CREDIT ? 0 : number;
+            int payloadBytes = type == FrameType.CREDIT || type == FrameType.PING ? 0 : number;
             if (input.readableBytes() < payloadBytes) {
                 input.readerIndex(start);
                 return;

@@ -17,6 +17,7 @@ final class TunnelPings {
     private final LongConsumer stallListener;
     private boolean isPending;
     private long sentNs;
+    private long minRoundTripNs;
 
     /** {@code stallListener} receives the start of a stall at each check while it lasts, and when it ends. */
     TunnelPings(Duration threshold, LongSupplier clock, LongConsumer stallListener) {
@@ -43,7 +44,16 @@ final class TunnelPings {
     /** Called when the answer arrives, or no longer can. */
     void endWait() {
         reportStall();
+        if (isPending) {
+            long roundTripNs = clock.getAsLong() - sentNs;
+            minRoundTripNs = minRoundTripNs == 0 ? roundTripNs : Math.min(minRoundTripNs, roundTripNs);
+        }
         isPending = false;
+    }
+
+    /** Returns 0 before the first answer. */
+    long getMinRoundTripNs() {
+        return minRoundTripNs;
     }
 
     private void reportStall() {

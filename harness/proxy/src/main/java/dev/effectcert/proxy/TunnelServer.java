@@ -20,7 +20,7 @@ public final class TunnelServer {
     static final Endpoint<String, Empty> PROBE = new Endpoint<>("/tunnels/probe", String.class, Empty.class);
 
     /** Names the version of the frames, so that an agent of another release is refused. */
-    private static final String PATH_PREFIX = "/tunnels/v3/";
+    private static final String PATH_PREFIX = "/tunnels/v4/";
 
     private final Map<String, LinkProxy> proxiesByRunId = new ConcurrentHashMap<>();
 

@@ -13,9 +13,13 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -60,6 +64,57 @@ class TunnelBenchmark {
                         measureExchangesNs(hosts.getFirst(), 1, ROUND_TRIP_COUNT));
             }
             assertThat(local.listEvents(HarnessFailed.class)).isEmpty();
+        }
+    }
+
+    /** 50 hosts send 5,000 requests a second at random times, as a quarter of a load on a relational store does. */
+    @Test
+    void measureDistantAgent() throws Exception {
+        Credentials credentials = createCredentials();
+        try (LinkFixture local = createAgent(credentials);
+                LinkFixture remote = createAgent(credentials);
+                DelayingRelay relay = new DelayingRelay(remote.getTunnelAddress());
+                ServerSocket service = new ServerSocket(0, 1024, NetUtil.LOCALHOST4)) {
+            Thread.startVirtualThread(new FutureTask<>(() -> serveEchoes(service)));
+            remote.routes.put(LinkFixture.STORE, new Route.Local(service.getLocalPort()));
+            remote.startTunnel();
+            local.routes.put(LinkFixture.STORE, relay.getRoute());
+            List<HostLinks> hosts =
+                    IntStream.range(0, 50).mapToObj(local.proxy::openLinks).toList();
+            // The first repetition includes the compilation.
+            for (int repetition = 0; repetition < 3; repetition++) {
+                long cpuStartNs = measureAgentCpuNs() - relay.measureCpuNs();
+                relay.readCount.set(0);
+                LongSummaryStatistics latencies = IntStream.range(0, 250)
+                        .boxed()
+                        .gather(Gatherers.mapConcurrent(250, index -> sendAtRandom(hosts.get(index % 50), index)))
+                        .flatMapToLong(LongStream::of)
+                        .summaryStatistics();
+                System.out.printf(
+                        "%.2f packets and %d CPU ns/round trip; mean latency %.0f ns%n",
+                        (double) relay.readCount.get() / latencies.getCount(),
+                        (measureAgentCpuNs() - relay.measureCpuNs() - cpuStartNs) / latencies.getCount(),
+                        latencies.getAverage());
+            }
+        }
+    }
+
+    /** Sends 100 requests within 5 s, and returns the time from when each was due to its reply. */
+    private static long[] sendAtRandom(HostLinks host, int seed) {
+        long[] timesNs = new Random(seed)
+                .longs(100, System.nanoTime(), System.nanoTime() + 5_000_000_000L)
+                .sorted()
+                .toArray();
+        try (Socket socket = LinkFixture.connectLink(host, LinkFixture.SERVICE_PORT)) {
+            for (int index = 0; index < timesNs.length; index++) {
+                Thread.sleep(Duration.ofNanos(timesNs[index] - System.nanoTime()));
+                socket.getOutputStream().write(new byte[200]);
+                assertThat(socket.getInputStream().readNBytes(200)).hasSize(200);
+                timesNs[index] = System.nanoTime() - timesNs[index];
+            }
+            return timesNs;
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.VertxRuntime;
@@ -16,6 +17,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -95,6 +97,52 @@ class TunnelDelayTest {
         } finally {
             vertx.close().await();
         }
+    }
+
+    /** The pings of a trunk show its round trip within a stall threshold, and both ends then space their writes. */
+    @Test
+    void shouldKeepTheOrderOfDataAndItsEndOnADistantTrunk() throws Exception {
+        try (LinkFixture remote = new LinkFixture(Profiles.load("quick"), false);
+                DelayingRelay relay = new DelayingRelay(remote.getTunnelAddress());
+                LinkFixture local = new LinkFixture(Profiles.load("quick"), false);
+                ServerSocket listener = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
+            remote.routes.put(LinkFixture.STORE, new Route.Local(listener.getLocalPort()));
+            remote.startTunnel();
+            local.routes.put(LinkFixture.STORE, relay.getRoute());
+            try (Socket client = LinkFixture.connectLink(local.proxy.openLinks(0), LinkFixture.SERVICE_PORT);
+                    Socket server = listener.accept()) {
+                server.setTcpNoDelay(true);
+                Thread.sleep(local.plan.getStallThreshold());
+                byte[] expected = new byte[5000];
+                new Random(1).nextBytes(expected);
+
+                for (byte value : expected) {
+                    client.getOutputStream().write(value);
+                    server.getOutputStream().write(value);
+                }
+                client.shutdownOutput();
+                server.shutdownOutput();
+
+                assertThat(server.getInputStream().readAllBytes()).isEqualTo(expected);
+                assertThat(client.getInputStream().readAllBytes()).isEqualTo(expected);
+                assertThat(local.listEvents(HarnessFailed.class)).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void shouldKeepTheShortestRoundTrip() {
+        AtomicLong nowNs = new AtomicLong();
+        TunnelPings pings = new TunnelPings(Duration.ofNanos(100), nowNs::get, _ -> {});
+        assertThat(pings.getMinRoundTripNs()).isZero();
+
+        for (long roundTripNs : List.of(50, 20, 70)) {
+            assertThat(pings.checkTrunk()).isTrue();
+            nowNs.addAndGet(roundTripNs);
+            pings.endWait();
+        }
+
+        assertThat(pings.getMinRoundTripNs()).isEqualTo(20);
     }
 
     @Test
