@@ -7,6 +7,7 @@ sandbox's monitors. Three machines with hosts idled half of the time. And each a
 
 From that run's profile, an effect costs the store 0.8 ms, the hosts 2.9 ms and their agents up to 1.9 ms. The store's agent must also forward each message, at a guessed 0.3 ms an effect.
 So a store on 8 cores of its own allows about 6,000 effects a second at 80% use, or 330 s. That rate needs about 29 cores for hosts and their agents: four machines.
+That left out what the idle hosts' polling and the virtual network cost the store's machine. [The measured bound](lab-speed.md#the-bound) is lower.
 
 ## Placement
 
