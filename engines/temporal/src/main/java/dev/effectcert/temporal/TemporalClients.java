@@ -9,30 +9,22 @@ import io.grpc.MethodDescriptor;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import io.temporal.client.WorkflowClient;
 import io.temporal.client.WorkflowClientOptions;
+import io.temporal.client.schedules.ScheduleClient;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
-import java.net.InetSocketAddress;
 import java.util.List;
 
-/** Clients of the manifest's service {@value #SERVICE_NAME}. */
-final class TemporalClients {
-    private static final String SERVICE_NAME = "temporal";
-
-    private TemporalClients() {}
-
-    static WorkflowClient createClient(HostEnvironment environment, ClientInterceptor... interceptors) {
-        return WorkflowClient.newInstance(
-                createStubs(environment.getServiceAddress(SERVICE_NAME), interceptors),
-                WorkflowClientOptions.newBuilder()
-                        .setIdentity("host-" + environment.getHostId() + "-incarnation-" + environment.getIncarnation())
-                        .build());
-    }
-
-    /** Returns a client that sends its activity polls, and nothing else, over the claim link. */
-    static WorkflowClient createDispatchClient(HostEnvironment environment) {
-        Channel claimChannel =
-                createStubs(environment.getClaimAddress(SERVICE_NAME)).getRawChannel();
-        return createClient(environment, new ClientInterceptor() {
+/**
+ * A host's clients of one server.
+ *
+ * @param dispatches sends its activity polls, and nothing else, over the claim link
+ */
+record TemporalClients(WorkflowClient workflows, WorkflowClient dispatches, TemporalSchedules schedules) {
+    /** Each target is {@code HOST:PORT}. No connection is opened before its first call. */
+    static TemporalClients createClients(HostEnvironment environment, String target, String claimTarget) {
+        WorkflowClient workflows = createClient(environment, target);
+        Channel claimChannel = createStubs(claimTarget).getRawChannel();
+        WorkflowClient dispatches = createClient(environment, target, new ClientInterceptor() {
             @Override
             public <Q, R> ClientCall<Q, R> interceptCall(
                     MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
@@ -40,11 +32,24 @@ final class TemporalClients {
                 return (isClaim ? claimChannel : next).newCall(method, options);
             }
         });
+        return new TemporalClients(
+                workflows,
+                dispatches,
+                new TemporalSchedules(ScheduleClient.newInstance(workflows.getWorkflowServiceStubs())));
     }
 
-    private static WorkflowServiceStubs createStubs(InetSocketAddress address, ClientInterceptor... interceptors) {
+    private static WorkflowClient createClient(
+            HostEnvironment environment, String target, ClientInterceptor... interceptors) {
+        return WorkflowClient.newInstance(
+                createStubs(target, interceptors),
+                WorkflowClientOptions.newBuilder()
+                        .setIdentity("host-" + environment.getHostId() + "-incarnation-" + environment.getIncarnation())
+                        .build());
+    }
+
+    private static WorkflowServiceStubs createStubs(String target, ClientInterceptor... interceptors) {
         return WorkflowServiceStubs.newServiceStubs(WorkflowServiceStubsOptions.newBuilder()
-                .setTarget(address.getHostString() + ":" + address.getPort())
+                .setTarget(target)
                 .setGrpcClientInterceptors(List.of(interceptors))
                 .build());
     }

@@ -18,7 +18,6 @@ import io.temporal.client.WorkflowClient;
 import io.temporal.client.WorkflowExecutionAlreadyStarted;
 import io.temporal.client.WorkflowNotFoundException;
 import io.temporal.client.WorkflowOptions;
-import io.temporal.client.schedules.ScheduleClient;
 import io.temporal.worker.Worker;
 import io.temporal.worker.WorkerFactory;
 import io.temporal.worker.WorkerOptions;
@@ -42,16 +41,12 @@ public final class TemporalHost implements EngineHost {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
 
     private final GatewayClient gateway;
-    private final WorkflowClient client;
-    private final WorkflowClient dispatchClient;
-    private final TemporalSchedules schedules;
+    private final TemporalServers servers;
     private final Set<WorkerFactory> factories = ConcurrentHashMap.newKeySet();
 
     private TemporalHost(HostEnvironment environment) {
         gateway = new GatewayClient(environment, StepBody.ACK_TIMEOUT);
-        client = TemporalClients.createClient(environment);
-        dispatchClient = TemporalClients.createDispatchClient(environment);
-        schedules = new TemporalSchedules(ScheduleClient.newInstance(client.getWorkflowServiceStubs()));
+        servers = TemporalServers.connectServers(environment);
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -68,7 +63,9 @@ public final class TemporalHost implements EngineHost {
                 .setWorkflowIdReusePolicy(WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE)
                 .build();
         try {
-            client.newUntypedWorkflowStub(StepGraphWorkflow.TYPE, options).start(workflow);
+            getClient(workflow.workflowId())
+                    .newUntypedWorkflowStub(StepGraphWorkflow.TYPE, options)
+                    .start(workflow);
         } catch (WorkflowExecutionAlreadyStarted _) {
             // The contract treats a repeated start as a success.
         }
@@ -81,8 +78,10 @@ public final class TemporalHost implements EngineHost {
     @Override
     public Optional<WorkflowStatus> getWorkflowStatus(String workflowId) {
         try {
-            WorkflowExecutionStatus status =
-                    client.newUntypedWorkflowStub(workflowId).describe().getStatus();
+            WorkflowExecutionStatus status = getClient(workflowId)
+                    .newUntypedWorkflowStub(workflowId)
+                    .describe()
+                    .getStatus();
             return Optional.of(new WorkflowStatus(
                     status == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED, List.of()));
         } catch (WorkflowNotFoundException _) {
@@ -93,7 +92,8 @@ public final class TemporalHost implements EngineHost {
     @Override
     public void dispatchStep(Dispatch dispatch) {
         String workflowId = dispatch.workflow().workflowId();
-        String runId = client.newUntypedWorkflowStub(workflowId)
+        String runId = getClient(workflowId)
+                .newUntypedWorkflowStub(workflowId)
                 .describe()
                 .getExecution()
                 .getRunId();
@@ -107,7 +107,7 @@ public final class TemporalHost implements EngineHost {
                         new FixedSizeSlotSupplier<>(1),
                         new FixedSizeSlotSupplier<>(1)))
                 .build();
-        WorkerFactory factory = createFactory(dispatchClient);
+        WorkerFactory factory = createFactory(servers.selectServer(workflowId).dispatches());
         factory.newWorker(StepGraphWorkflow.formatDispatchQueue(workflowId), options)
                 .registerActivitiesImplementations(new StepActivity(gateway));
         try {
@@ -122,7 +122,9 @@ public final class TemporalHost implements EngineHost {
     @Override
     public void signalWorkflow(Signal signal) {
         try {
-            client.newUntypedWorkflowStub(signal.workflowId()).signal("step", signal.stepIndex());
+            getClient(signal.workflowId())
+                    .newUntypedWorkflowStub(signal.workflowId())
+                    .signal("step", signal.stepIndex());
         } catch (WorkflowNotFoundException _) {
             // The workflow has completed.
         }
@@ -130,13 +132,19 @@ public final class TemporalHost implements EngineHost {
 
     @Override
     public void createSchedule(RecurringSchedule schedule) {
-        schedules.createSchedule(
-                schedule, createOptionsBuilder(schedule.scheduleId()).build());
+        servers.selectServer(schedule.scheduleId())
+                .schedules()
+                .createSchedule(
+                        schedule, createOptionsBuilder(schedule.scheduleId()).build());
     }
 
     @Override
     public void deleteSchedule(String scheduleId) {
-        schedules.deleteSchedule(scheduleId);
+        servers.selectServer(scheduleId).schedules().deleteSchedule(scheduleId);
+    }
+
+    private WorkflowClient getClient(String workflowId) {
+        return servers.selectServer(workflowId).workflows();
     }
 
     private static WorkflowOptions.Builder createOptionsBuilder(String workflowId) {
@@ -147,7 +155,7 @@ public final class TemporalHost implements EngineHost {
     }
 
     private void startSharedWorker() {
-        WorkerFactory factory = createFactory(client);
+        WorkerFactory factory = createFactory(servers.getOwnServer().workflows());
         // On a busy machine, class loading alone can outlast the default deadlock timeout of 1 s.
         Worker worker = factory.newWorker(
                 StepGraphWorkflow.SHARED_QUEUE,
@@ -173,7 +181,8 @@ public final class TemporalHost implements EngineHost {
     /** Waits until a workflow task has scheduled step 0, and returns its activity id. */
     private String awaitFirstActivityId(String workflowId) {
         while (true) {
-            Optional<HistoryEvent> scheduled = client.streamHistory(workflowId)
+            Optional<HistoryEvent> scheduled = getClient(workflowId)
+                    .streamHistory(workflowId)
                     .filter(HistoryEvent::hasActivityTaskScheduledEventAttributes)
                     .findFirst();
             if (scheduled.isPresent()) {
