@@ -68,13 +68,9 @@ final class ItemTimer {
             boolean hasNewItem = cell.attempts().size() > times.attemptCount;
             if (times.isRunning && (hasNewItem || !cell.hasRunningItem())) {
                 addAttempt(cell.attempts().get(times.attemptCount - 1), now - times.itemStartTime);
+                times.restagingSeconds += durations.isRestaged(times.lastItem) ? now - times.itemStartTime : 0;
             }
             if (hasNewItem) {
-                cell.attempts().stream()
-                        .skip(times.attemptCount)
-                        .map(TaskRecord.Attempt::item)
-                        .filter(durations::isRestaged)
-                        .forEach(item -> times.restagingSeconds += durations.estimateRound(item));
                 times.attemptCount = cell.attempts().size();
                 times.lastItem = getLastItem(cell);
                 times.itemStartTime = now;
@@ -114,10 +110,15 @@ final class ItemTimer {
                 OVERDUE_SHARE * elapsed);
     }
 
-    /** A cell begins to restage its survived faults when it is drained. */
+    /** A cell begins to restage its survived faults when it is drained, and they take as long as they did before. */
     double estimateRestOfRestaging(TaskRecord cell, double now) {
         CellTimes times = getTimes(cell);
-        return Math.max(0, getDurationRatio(times.lastItem) * times.restagingSeconds - (now - times.lastOpenTime));
+        double runningSeconds = times.isRunning && durations.isRestaged(times.lastItem)
+                ? Math.max(
+                        now - times.itemStartTime,
+                        getDurationRatio(times.lastItem) * durations.estimateRound(times.lastItem))
+                : 0;
+        return Math.max(0, times.restagingSeconds + runningSeconds - (now - times.lastOpenTime));
     }
 
     double getLastStartTime() {

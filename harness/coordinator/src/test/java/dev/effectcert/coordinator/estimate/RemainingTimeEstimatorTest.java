@@ -82,6 +82,27 @@ class RemainingTimeEstimatorTest {
         assertThat(estimateSeconds(state, 19)).isBetween(20L, 22L);
     }
 
+    @Test
+    void shouldExpectADrainedCellToRestageItsSurvivedFaultForAsLongAsItTook() {
+        WorkItem item = initialItems.stream()
+                .filter(model.getDurations()::isRestaged)
+                .findFirst()
+                .orElseThrow();
+        Duration quiet = plan.getTotalQuiet();
+        TaskRecord working = createCell(TaskRecord.State.WORKING, new TaskRecord.Attempt(item, null, null));
+        TaskRecord drained = createCell(TaskRecord.State.DRAINING, new TaskRecord.Attempt(item, REPORT, null));
+        estimateSeconds(new RunState(Phase.HEALING, 0, List.of(), List.of(working), null), 0);
+        estimateSeconds(new RunState(Phase.HEALING, 0, List.of(), List.of(working), null), 100);
+
+        long seconds = estimateSeconds(new RunState(Phase.QUIET, 0, List.of(), List.of(drained), quiet), 101);
+
+        assertThat(seconds).isCloseTo(100 + quiet.toSeconds(), withinPercentage(5));
+    }
+
+    private static TaskRecord createCell(TaskRecord.State state, TaskRecord.Attempt attempt) {
+        return new TaskRecord(new TaskId("run", 1), List.of(), state, List.of(attempt), List.of());
+    }
+
     /** The engine takes {@code durationRatio} times the planned durations, and the run gets {@code cellCount} cells. */
     @ParameterizedTest
     @CsvSource({"1, 4", "3, 12", "0.5, 3"})
