@@ -28,7 +28,7 @@ experiments:
   enabled: true
   pairsPerFault: 5
   samplePercent: 100
-  batchSize: 1
+  batchSize: 64
 windows:
   quietFloor: 300s
   drainDeadline: 300s

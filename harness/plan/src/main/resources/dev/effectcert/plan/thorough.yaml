@@ -28,7 +28,7 @@ experiments:
   enabled: true
   pairsPerFault: 1
   samplePercent: 100
-  batchSize: 1
+  batchSize: 64
 windows:
   quietFloor: 5s
   drainDeadline: 15s
