@@ -146,14 +146,7 @@ final class BatchRecords {
         for (EvidenceRecord record : records) {
             Event event = record.event();
             if (isAttributed(event)) {
-                Set<Integer> owners =
-                        new HashSet<>(ownersByDigest.getOrDefault(ActionRecorded.digestEvent(event), Set.of()));
-                Integer workflow = event instanceof RequestRejected rejection
-                        ? rejection.reply().workflow()
-                        : null;
-                if (workflow != null) {
-                    findIndexOfWorkflow(workflow).ifPresent(owners::add);
-                }
+                Set<Integer> owners = ownersByDigest.getOrDefault(ActionRecorded.digestEvent(event), Set.of());
                 ownersByFaultRecord.put(record.id(), owners);
                 if (event instanceof FaultDeclared declared) {
                     ownersByFault.put(declared.fault().id(), owners);
@@ -190,7 +183,7 @@ final class BatchRecords {
         ownersBySender.computeIfAbsent(sender, _ -> new HashSet<>()).addAll(owners);
     }
 
-    /** Returns whether {@code event} belongs only to the experiments that an {@link ActionRecorded} names, or whose workflow it names. */
+    /** Returns whether {@code event} belongs only to the experiments that an {@link ActionRecorded} names. */
     static boolean isAttributed(Event event) {
         return event instanceof FaultDeclared
                 || event instanceof MessageHeld
