@@ -41,6 +41,33 @@ With the first two changes, all 2,088 experiments of db-scheduler took 1,045 s a
 | `-XX:+AutoCreateSharedArchive` | Not built. Many hosts would write one file in the build directory, whose digest is in the certificate |
 | A class list that the hosts write during `effectcert check` (chosen) | It survives a killed host. The whole check took 53 s, so it is stopped after the gate: 20 s on one core, once for each build |
 
+## An AOT cache in place of the class list
+
+A host was started beside PostgreSQL, ran one workflow of two steps, and was killed. These are its processor seconds on two idle cores, in three alternating starts.
+
+| Options | DBOS | db-scheduler |
+|---|---|---|
+| The archive from a class list | 0.71, 0.79, 0.80 | 0.79, 0.85, 0.84 |
+| An AOT cache from a recorded run | 0.62, 0.63, 0.68 | 0.66, 0.67, 0.68 |
+| **The same, without replaying its profiles** | 0.49, 0.64, 0.65 | 0.62, 0.59, 0.60 |
+| With compilation thresholds five times as high | 0.46, 0.53, 0.56 | 0.58, 0.57, 0.52 |
+| With the interpreter alone | 0.53, 0.54, 0.46 | |
+| With a young generation of 32 MiB | 0.58, 0.54, 0.62 | |
+
+The higher thresholds were rejected: a host that then ran 3,000 steps used 4.9 and 6.5 s instead of 3.9 and 4.2 s, and a load has 200 such hosts.
+`jcmd AOT.end_recording`, which is in JDK 25.0.3, ends the recording without an exit, so the hosts of `effectcert check` still do the training.
+
+**A lab could not use the archive.** The JVM rejects one if a jar's modification time has changed, and an agent extracted each file with the current time.
+A lab now gives each file of a build one fixed time, and the training gives that to the jars first.
+
+## PostgreSQL in a cell
+
+| Change | Before | After |
+|---|---|---|
+| `initdb --no-sync`: processor seconds and seconds until a new server runs, once each | 1.05 and 1.6 | 0.74 and 1.1 |
+| Autovacuum visits a database of up to three hosts once a minute, not every 2 s: processor time of an idle server | 15 ms a second | PG_IDLE |
+| `pg_isready` and `psql` without Debian's Perl wrapper | 1% of a sample of DBOS's experiments | Not measured |
+
 ## What did not help
 
 | Attempt | Result |

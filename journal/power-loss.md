@@ -42,8 +42,24 @@ waits for its sync is crashed a settle time after that sync began.
 
 - A thread that waits for a FUSE reply cannot die, and the kernel reports only its first signal, which is the harness's SIGSTOP. Answering that with `EINTR` would
   also fail the `fsync` of a live process that gets a timer signal. So the server polls for a pending SIGKILL.
-- The kernel does not pass `sync` or `syncfs` to such a server. That is a known issue.
 - The first report blamed a lost completion on a start request that is not idempotent, since the repeat followed a resubmission. A loss of written bytes between the two executions now decides the likely cause.
+
+## `sync` and `syncfs`
+
+The kernel passes neither call to a FUSE server without a block device. A loss of power therefore dropped writes that they had made durable, which could fail a correct engine.
+
+| Option | Assessment |
+|---|---|
+| Mount as `fuseblk`, which gets `syncfs` | Needs root and a block device |
+| Keep one mapped page dirty, and take its writeback for a sync | The periodic writeback, and a `sync` anywhere on the machine, would hide defects by chance |
+| A seccomp listener for the whole agent | A process can have only one, so a JVM that had it could not start an agent. It would also slow the main deployment's calls |
+| A filter on the thread that starts the process | The JDK creates further threads from that one, which inherit the filter and later start other processes |
+| **A small JVM that installs the filter and executes the command** | Chosen. Only the cells with a loss of power pay for it, with one JVM start for each process |
+
+The agent copies the listener from that JVM. For each call it has the kernel write back the mapped pages, marks the node's writes as durable, and lets the real call proceed.
+A `syncfs` of another file system counts too, and neither call is held with the other syncs. Both can only miss a defect.
+
+One gap remains. A signal whose handler lacks `SA_RESTART` can end the call in the moment before the agent has seen it. `syncfs` then fails with `EINTR`, but `sync` cannot report that.
 
 ## Results
 
