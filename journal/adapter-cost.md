@@ -64,9 +64,10 @@ A lab now gives each file of a build one fixed time, and the training gives that
 
 | Change | Before | After |
 |---|---|---|
-| `initdb --no-sync`: processor seconds and seconds until a new server runs, once each | 1.05 and 1.6 | 0.74 and 1.1 |
-| Autovacuum visits a database of up to three hosts once a minute, not every 2 s: processor time of an idle server | 15 ms a second | PG_IDLE |
-| `pg_isready` and `psql` without Debian's Perl wrapper | 1% of a sample of DBOS's experiments | Not measured |
+| `initdb --no-sync`: seconds until a new server runs, in three alternating starts on one core | 2.1, 2.3, 2.4 | 2.0, 2.0, 1.9 |
+| The same in processor seconds, which is no real gain | 1.58, 1.47, 1.50 | 1.46, 1.45, 1.40 |
+| Autovacuum visits a database of up to three hosts once a minute, not every 2 s: processor time of an idle server | 14, 17, 18 ms a second | 6, 0.9, 0.5 |
+| `pg_isready` and `psql` without Debian's Perl wrapper: one start | 42 ms | 8 ms |
 
 ## What did not help
 

@@ -28,7 +28,7 @@ and needs libfuse 3 on each agent. jnr-fuse was not tried. The protocol took abo
 | Question | Choice | Why |
 |---|---|---|
 | Names and attributes | In the server's memory; contents in numbered files | A root server never resolves a path that an engine chose, and hard links and unlinked open files need no special case |
-| Creation, renaming, deletion | Durable at once | The cautious side: it can miss a missing sync of a directory, and cannot invent a loss |
+| Creation, renaming, deletion | Durable with the next sync of anything | See [names](#names) |
 | The mount | Only in the node's mount namespace | It ends with the last process, so nothing has to clean up after a killed run |
 | The server | One JVM for each such cell | It ends with its cell. Sharing one would save about 50 MiB a cell, and let one engine's files exhaust it for all |
 | The server and the broker | Two processes | The broker plants the control write. A process that is killed while it waits for its own FUSE server cannot exit |
@@ -43,6 +43,19 @@ waits for its sync is crashed a settle time after that sync began.
 - A thread that waits for a FUSE reply cannot die, and the kernel reports only its first signal, which is the harness's SIGSTOP. Answering that with `EINTR` would
   also fail the `fsync` of a live process that gets a timer signal. So the server polls for a pending SIGKILL.
 - The first report blamed a lost completion on a start request that is not idempotent, since the repeat followed a resubmission. A loss of written bytes between the two executions now decides the likely cause.
+
+## Names
+
+A change of a name was at first durable at once. So the blind engine `unsynced-directory`, which syncs and renames an outbox entry but never syncs its directory, got a wrong `pass`.
+
+| Model | Assessment |
+|---|---|
+| POSIX: a name is durable only after a sync of its own directory | It would fail a program that syncs only a new file, which is safe on ext4, XFS and Btrfs |
+| A sync of a file keeps that file's names and no others | Btrfs can do that, but ext4 and XFS cannot: it would reorder the changes |
+| **One ordered journal, which any sync of the node commits** | Chosen. Each state that it produces is a prefix of the changes, as on ext4 and XFS. It misses the defect if another sync happens to follow |
+
+The planted control has a sync, which would have committed the engine's names. So the loss now comes first, and the control gets a second one.
+The correct variant `no-takeover` had this defect itself: it never synced the file that makes a host resume a workflow.
 
 ## `sync` and `syncfs`
 

@@ -24,12 +24,13 @@ final class NoTakeover extends Claimer implements HostExtension {
     private static final Duration RESUME_INTERVAL = Duration.ofMillis(400);
 
     private final String ownerPrefix;
-    private final Path dataDirectory;
+    private final Path directory;
 
     NoTakeover(HostContext context) {
         super(context);
         ownerPrefix = context.environment().getHostId() + "/";
-        dataDirectory = context.environment().getDataDirectory();
+        directory = JsonFiles.createDirectory(
+                context.environment().getDataDirectory().resolve("claims"));
     }
 
     @Override
@@ -40,7 +41,8 @@ final class NoTakeover extends Claimer implements HostExtension {
             return Optional.empty();
         }
         try {
-            Files.write(dataDirectory.resolve(URLEncoder.encode(workflowId, StandardCharsets.UTF_8)), new byte[0]);
+            JsonFiles.syncParent(
+                    Files.write(directory.resolve(URLEncoder.encode(workflowId, StandardCharsets.UTF_8)), new byte[0]));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -63,7 +65,7 @@ final class NoTakeover extends Claimer implements HostExtension {
     }
 
     private void resumeWorkflows(ReferenceHost host) {
-        try (Stream<Path> files = Files.list(dataDirectory)) {
+        try (Stream<Path> files = Files.list(directory)) {
             for (Path file : files.toList()) {
                 String workflowId = URLDecoder.decode(file.getFileName().toString(), StandardCharsets.UTF_8);
                 WorkflowState state = context.store().readState(workflowId);

@@ -124,6 +124,8 @@ public final class VariantHost {
             Map.entry("abandon-in-doubt", AbandonInDoubt::new),
             Map.entry("replica-checkpoints", ReplicaCheckpoints::new),
             Map.entry("no-takeover", NoTakeover::new),
+            Map.entry("synced-directory", context -> new HomeOutbox(context, /* syncsDirectory= */ true)),
+            Map.entry("unsynced-directory", context -> new HomeOutbox(context, /* syncsDirectory= */ false)),
             Map.entry("peer-forwarding", PeerForwarding::new));
 
     private VariantHost() {}

@@ -25,7 +25,7 @@ final class Exclusions {
     /** The kinds of fault that no run stages. */
     private static final List<String> UNSTAGED_FAULTS = List.of(
             "Errors that a store returns in another protocol than those of PostgreSQL, Redis, HTTP and gRPC.",
-            "A loss of power that tears a write, or that undoes the creation, renaming or deletion of a file.");
+            "A loss of power that tears a write, or that undoes a change of a file's name although another file was synced after it.");
 
     private Exclusions() {}
 

@@ -34,7 +34,7 @@ class PowerLossCoverageTest {
 
     @Test
     void shouldCountACrashThatLostPower() {
-        crashOwner().addEvents(new PowerLost(NodeId.ofHost(0), 0));
+        crashOwner().addEvents(new PowerLost(NodeId.ofHost(0), 0, 0));
         finishExperiment();
 
         assertThat(history.judgeReasons()).isEmpty();

@@ -188,8 +188,9 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
     }
 
     private void recordPowerLosses(Supervisor process, NodeId node) {
-        process.setPowerLossListener(
-                droppedBytes -> context.gateway().getRecorder().recordEvent(new PowerLost(node, droppedBytes)));
+        process.setPowerLossListener(loss -> context.gateway()
+                .getRecorder()
+                .recordEvent(new PowerLost(node, loss.droppedBytes(), loss.revertedFileCount())));
     }
 
     /** Returns null if the processes share one network. */

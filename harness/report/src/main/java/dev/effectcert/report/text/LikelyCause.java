@@ -116,7 +116,7 @@ public enum LikelyCause {
             "Store each tick under a unique key of the schedule and its time, and read the last fired tick from the store after a restart."),
     UNSYNCED_WRITE(
             "A loss of power undid a write that the engine had already acted on",
-            "Sync each write before it is confirmed, as with synchronous_commit=on in PostgreSQL or appendfsync always in Redis."),
+            "Sync each write before it is confirmed, as with synchronous_commit=on in PostgreSQL or appendfsync always in Redis. After creating, renaming or deleting a file, sync its directory."),
     CLOCK_COMPARISON(
             "The engine compares the wall clocks of different hosts",
             "Order claims and results by a version or by the store's clock, never by a timestamp that another host took."),

@@ -20,13 +20,19 @@ final class PowerDescriber {
 
     EventText describeEvent(PowerEvent event) {
         return switch (event) {
-            case PowerLost(NodeId node, long droppedBytes) ->
+            case PowerLost(NodeId node, long droppedBytes, long revertedFileCount) ->
                 new EventText(
                         List.of(node.namesHost() ? node.index() : StepEvent.SERVICES),
                         Kind.FAULT,
                         "power lost",
-                        "%s lost power, and %s that it had written and not synced"
-                                .formatted(topology.formatName(node), Formats.formatQuantity(droppedBytes, "byte")));
+                        "%s lost power, and %s that it had written and not synced%s"
+                                .formatted(
+                                        topology.formatName(node),
+                                        Formats.formatQuantity(droppedBytes, "byte"),
+                                        revertedFileCount == 0
+                                                ? ""
+                                                : ". The creation, renaming or deletion of %s was undone, since no sync had followed it"
+                                                        .formatted(Formats.formatQuantity(revertedFileCount, "file"))));
             case SyncsHeld _ ->
                 new EventText(
                         List.of(StepEvent.SERVICES), Kind.FAULT, "syncs held", "the services' disks stopped syncing");

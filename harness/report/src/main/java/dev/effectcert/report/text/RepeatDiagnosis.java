@@ -71,7 +71,7 @@ final class RepeatDiagnosis {
         if (history.findExperiment().filter(Experiment::hasUpgrade).isPresent()) {
             return LikelyCause.INCOMPATIBLE_RELEASES;
         }
-        if (history.isBetweenStarts(event -> event.getEvent() instanceof PowerLost loss && loss.droppedBytes() > 0)) {
+        if (history.isBetweenStarts(event -> event.getEvent() instanceof PowerLost loss && loss.lostData())) {
             return LikelyCause.UNSYNCED_WRITE;
         }
         return explainByMemberFault()

@@ -143,7 +143,7 @@ public final class StepNarrator {
             case ServiceExited exit -> "service " + exit.service() + " exited by itself";
             case ClocksShifted shift -> FaultDescriber.describeShift(shift);
             case PowerLost loss
-            when loss.droppedBytes() > 0 ->
+            when loss.lostData() ->
                 (loss.node().namesHost() ? "" : "service " + loss.node().service() + " ") + "lost its unsynced writes";
             case ConnectionsReset _ -> "had a connection reset";
             case SingleError error

@@ -129,7 +129,7 @@ class RepeatDiagnosisTest {
             case "held" -> new MessageHeld(sender, "READ", false, false, 0, false, WAIT_NS);
             case "complete" -> new WorkflowCompleted(0, List.of());
             case "exit" -> new HostExited(sender, 137, true);
-            case "power" -> new PowerLost(NodeId.ofMember("store", 0), 100);
+            case "power" -> new PowerLost(NodeId.ofMember("store", 0), 100, 0);
             case "outage" -> startFault(Fault.Kind.CRASH, Fault.Role.SERVICES, List.of());
             // Each host is served by the member of its own index.
             case "served" -> new MemberServed(NodeId.ofHost(sender.host()), NodeId.ofMember("store", sender.host()), 0);

@@ -15,7 +15,7 @@ import org.apache.commons.io.function.IORunnable;
  * attach BACKING_DIRECTORY PID DESCRIPTOR PERMISSIONS USER_ID GROUP_ID    returns the index of the new disk
  * sync|flush|hold|release INDEX
  * held INDEX                                                              returns whether a sync waits
- * drop INDEX                                                              returns the number of bytes
+ * drop INDEX                                                              returns the fields of a DiskLoss
  * </pre>
  */
 public final class DiskServer {
@@ -48,7 +48,8 @@ public final class DiskServer {
                 return Boolean.toString(disk.hasHeldSync());
             }
             case "drop" -> {
-                return Long.toString(disk.dropUnsyncedWrites());
+                DiskLoss loss = disk.dropUnsyncedWrites();
+                return loss.droppedBytes() + " " + loss.revertedFileCount();
             }
             default -> throw new IllegalArgumentException("unknown request " + words[0]);
         }

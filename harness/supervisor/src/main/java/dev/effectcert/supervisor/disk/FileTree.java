@@ -2,20 +2,30 @@ package dev.effectcert.supervisor.disk;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /**
  * The names and attributes of one data directory. They are in memory, so no name from the engine reaches the real file
- * system, and each change of them counts as synced at once. The kernel checks permissions and file types. Not thread-safe.
+ * system. Like ext4 and XFS, it commits the changes of names in order, and all earlier ones with any sync. Changes of attributes are
+ * durable at once. The kernel checks permissions and file types. Not thread-safe.
  */
 final class FileTree {
     static final int MAX_ENTRY_COUNT = 250_000;
     static final int MAX_NAME_LENGTH = 255;
 
     private static final long ROOT_ID = 1;
+    /** A real journal also commits when it is full. */
+    private static final int MAX_JOURNAL_LENGTH = 10_000;
+
+    /** The addition or removal of one entry. A rename has several. */
+    record Change(Inode parent, String name, Inode child, boolean isAddition) {}
+
+    private final List<Change> journal = new ArrayList<>();
 
     private final Path backingDirectory;
     private final Map<Long, Inode> inodes = new HashMap<>();
@@ -77,6 +87,10 @@ final class FileTree {
         if (entryCount >= MAX_ENTRY_COUNT) {
             throw new FuseException(FuseException.ENOSPC);
         }
+        applyChange(new Change(parent, name, child, /* isAddition= */ true));
+    }
+
+    private void attachEntry(Inode parent, String name, Inode child) {
         Inode.Entry entry = new Inode.Entry(name, child, ++lastPosition);
         parent.entriesByName.put(name, entry);
         parent.entriesByPosition.put(entry.position(), entry);
@@ -85,28 +99,67 @@ final class FileTree {
         entryCount++;
     }
 
-    void removeEntry(Inode parent, String name) throws IOException {
+    void removeEntry(Inode parent, String name) throws FuseException {
         Inode child = getChild(parent, name);
         if (!child.entriesByName.isEmpty()) {
             throw new FuseException(FuseException.ENOTEMPTY);
         }
-        detachEntry(parent, name);
-        deleteIfUnused(child);
+        applyChange(new Change(parent, name, child, /* isAddition= */ false));
     }
 
-    void renameEntry(Inode parent, String name, Inode newParent, String newName) throws IOException {
+    void renameEntry(Inode parent, String name, Inode newParent, String newName) throws FuseException {
         Inode child = getChild(parent, name);
         if (newParent.entriesByName.containsKey(newName)) {
             removeEntry(newParent, newName);
         }
-        detachEntry(parent, name);
+        applyChange(new Change(parent, name, child, /* isAddition= */ false));
         addEntry(newParent, newName, child);
+    }
+
+    /** Makes every change of a name so far durable. */
+    void commitJournal() throws IOException {
+        for (Change change : journal) {
+            change.child().journalCount--;
+            deleteIfUnused(change.child());
+        }
+        journal.clear();
+    }
+
+    /** Must be called between two operations, which stay atomic. */
+    void commitJournalIfFull() throws IOException {
+        if (journal.size() >= MAX_JOURNAL_LENGTH) {
+            commitJournal();
+        }
+    }
+
+    /** Undoes the changes of names since the last commit, and returns them. */
+    List<Change> rollBackJournal() throws IOException {
+        List<Change> changes = List.copyOf(journal);
+        for (Change change : changes.reversed()) {
+            if (change.isAddition()) {
+                detachEntry(change.parent(), change.name());
+            } else {
+                attachEntry(change.parent(), change.name(), change.child());
+            }
+        }
+        commitJournal();
+        return changes;
     }
 
     void forgetInode(long id, long lookupCount) throws IOException {
         Inode inode = getInode(id);
         inode.lookupCount -= lookupCount;
         deleteIfUnused(inode);
+    }
+
+    private void applyChange(Change change) {
+        journal.add(change);
+        change.child().journalCount++;
+        if (change.isAddition()) {
+            attachEntry(change.parent(), change.name(), change.child());
+        } else {
+            detachEntry(change.parent(), change.name());
+        }
     }
 
     private void detachEntry(Inode parent, String name) {
@@ -119,7 +172,7 @@ final class FileTree {
 
     /** The kernel sends the release of a file in the background, so that can follow its last lookup's end. */
     void deleteIfUnused(Inode inode) throws IOException {
-        if (inode.linkCount == 0 && inode.lookupCount == 0 && inode.openCount == 0) {
+        if (inode.linkCount == 0 && inode.lookupCount == 0 && inode.openCount == 0 && inode.journalCount == 0) {
             inodes.remove(inode.id);
             if (inode.content != null) {
                 inode.content.deleteFiles();

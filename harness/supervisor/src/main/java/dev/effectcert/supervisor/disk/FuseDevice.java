@@ -6,6 +6,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 
 /** The messages on one descriptor of /dev/fuse, as linux/fuse.h defines them. One thread reads, and any may write. */
@@ -16,7 +17,9 @@ final class FuseDevice {
     private static final int IN_HEADER_BYTES = 40;
     private static final int OUT_HEADER_BYTES = 16;
     private static final int NOTIFY_INVAL_INODE = 2;
+    private static final int NOTIFY_INVAL_ENTRY = 3;
     private static final int INVAL_INODE_BYTES = 24;
+    private static final int INVAL_ENTRY_BYTES = 16;
     private static final int EINTR = 4;
     private static final int ENODEV = 19;
     private static final int ECONNABORTED = 103;
@@ -76,6 +79,19 @@ final class FuseDevice {
                 0,
                 NOTIFY_INVAL_INODE,
                 allocateBuffer(INVAL_INODE_BYTES).putLong(inodeId).putLong(0).putLong(0));
+    }
+
+    /** Discards the kernel's cached result of looking up {@code name}. The reader must be free. */
+    void invalidateEntry(long parentId, String name) throws IOException {
+        writeMessage(
+                0,
+                NOTIFY_INVAL_ENTRY,
+                allocateBuffer(INVAL_ENTRY_BYTES + name.length() + 1)
+                        .putLong(parentId)
+                        .putInt(name.length())
+                        .putInt(0)
+                        .put(name.getBytes(StandardCharsets.ISO_8859_1))
+                        .put((byte) 0));
     }
 
     private void writeMessage(long requestId, int code, ByteBuffer body) throws IOException {

@@ -15,8 +15,6 @@ import java.util.Objects;
  * sends each write at once, except those to a mapping. Not thread-safe.
  */
 final class FuseOperations {
-    static final int FSYNC = 20;
-
     private static final int LOOKUP = 1;
     private static final int FORGET = 2;
     private static final int GETATTR = 3;
@@ -34,6 +32,7 @@ final class FuseOperations {
     private static final int WRITE = 16;
     private static final int STATFS = 17;
     private static final int RELEASE = 18;
+    private static final int FSYNC = 20;
     private static final int INIT = 26;
     private static final int OPENDIR = 27;
     private static final int READDIR = 28;
@@ -69,17 +68,22 @@ final class FuseOperations {
         this.tree = tree;
     }
 
+    static boolean isSync(Request request) {
+        return request.opcode() == FSYNC || request.opcode() == FSYNCDIR;
+    }
+
     static boolean needsReply(Request request) {
         return request.opcode() != FORGET && request.opcode() != BATCH_FORGET && request.opcode() != INTERRUPT;
     }
 
     /** Returns the body of the reply, which is valid until the next call. */
     ByteBuffer applyRequest(Request request) throws IOException {
+        tree.commitJournalIfFull();
         output.clear();
         ByteBuffer input = request.body();
         switch (request.opcode()) {
             case INIT -> putSettings(input.getInt(8));
-            case INTERRUPT, RELEASEDIR, FSYNCDIR -> {}
+            case INTERRUPT, RELEASEDIR -> {}
             case FORGET -> tree.forgetInode(request.inodeId(), input.getLong());
             case BATCH_FORGET -> forgetInodes(input);
             case STATFS -> putCapacity();
@@ -99,7 +103,11 @@ final class FuseOperations {
             case READ -> output.put(getContent(getInode(request)).readBytes(input.getLong(8), input.getInt(16)));
             case WRITE -> writeFile(getInode(request), input);
             case FALLOCATE -> allocateRange(getInode(request), input);
-            case FSYNC -> getContent(getInode(request)).syncWrites();
+            case FSYNC -> {
+                getContent(getInode(request)).syncWrites();
+                tree.commitJournal();
+            }
+            case FSYNCDIR -> tree.commitJournal();
             case OPENDIR -> output.putLong(0).putLong(0);
             case READDIR -> putDirectory(getInode(request), input.getLong(8), input.getInt(16));
             default -> throw new FuseException(FuseException.ENOSYS);

@@ -40,6 +40,9 @@ final class Inode {
     int linkCount;
     int openCount;
 
+    /** The number of changes of its names that a loss of power would undo. */
+    int journalCount;
+
     /** The number of the kernel's references. */
     long lookupCount;
 

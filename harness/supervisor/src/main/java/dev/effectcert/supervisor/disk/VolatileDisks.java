@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -89,19 +89,22 @@ public final class VolatileDisks implements AutoCloseable {
     }
 
     /**
-     * Returns the files of a process that has exited to their synced contents, and counts the bytes that it had not synced.
-     * The result is empty if a write that was planted at the process's own path of the directory did not vanish.
+     * Returns the files of a process that has exited to their synced names and contents. The result is empty if a write and a rename
+     * that were then planted at the process's own path of the directory did not vanish in the same way.
      */
-    public OptionalLong dropUnsyncedWrites(String processName) {
+    public Optional<DiskLoss> dropUnsyncedWrites(String processName) {
         Disk disk = getDisk(processName);
         Path plantedFile = disk.mountPoint().resolve(PLANTED_FILE);
         releaseSyncs(processName);
+        // The sync of the planted file would make the process's own names durable.
+        String[] loss = sendRequest("drop " + disk.index()).split(" ", -1);
         try {
             disk.namespace().plantUnsyncedWrite(plantedFile);
-            long droppedBytes = Long.parseLong(sendRequest("drop " + disk.index()));
-            return disk.namespace().verifyPlantedWriteLost(plantedFile)
-                    ? OptionalLong.of(droppedBytes - 1)
-                    : OptionalLong.empty();
+            var _ = sendRequest("drop " + disk.index());
+            boolean hasLanded = disk.namespace().verifyPlantedWriteLost(plantedFile);
+            var _ = sendRequest("sync " + disk.index());
+            return Optional.of(new DiskLoss(Long.parseLong(loss[0]), Long.parseLong(loss[1])))
+                    .filter(_ -> hasLanded);
         } catch (IOException e) {
             throw convertFailure(e);
         }

@@ -36,7 +36,8 @@ final class VolatileFileSystem {
         }
     }
 
-    synchronized void syncWrites() {
+    synchronized void syncWrites() throws IOException {
+        tree.commitJournal();
         for (Inode inode : tree.listInodes()) {
             if (inode.content != null) {
                 inode.content.syncWrites();
@@ -88,10 +89,11 @@ final class VolatileFileSystem {
         return holdsSyncs;
     }
 
-    /** No process may have a file open. Returns the number of bytes that were written and not synced. */
-    long dropUnsyncedWrites() throws IOException {
+    /** No process may have a file open. */
+    DiskLoss dropUnsyncedWrites() throws IOException {
         List<Long> changedIds = new ArrayList<>();
         long droppedBytes = 0;
+        List<FileTree.Change> undoneChanges;
         synchronized (this) {
             for (Inode inode : tree.listInodes()) {
                 if (inode.content != null) {
@@ -101,15 +103,23 @@ final class VolatileFileSystem {
                     }
                 }
             }
+            undoneChanges = tree.rollBackJournal();
+        }
+        for (FileTree.Change change : undoneChanges) {
+            device.invalidateEntry(change.parent().id, change.name());
+            changedIds.add(change.parent().id);
+            changedIds.add(change.child().id);
         }
         for (long id : changedIds) {
             device.invalidateInode(id);
         }
-        return droppedBytes;
+        return new DiskLoss(
+                droppedBytes,
+                undoneChanges.stream().map(FileTree.Change::child).distinct().count());
     }
 
     private synchronized void acceptRequest(Request request) throws IOException {
-        if (holdsSyncs && request.opcode() == FuseOperations.FSYNC) {
+        if (holdsSyncs && FuseOperations.isSync(request)) {
             // A sync covers the whole file, so its body is not read.
             heldSyncs.add(request);
         } else {

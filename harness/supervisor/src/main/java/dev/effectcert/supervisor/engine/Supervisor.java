@@ -1,6 +1,7 @@
 package dev.effectcert.supervisor.engine;
 
 import dev.effectcert.protocol.EnvironmentVariables;
+import dev.effectcert.supervisor.disk.DiskLoss;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
@@ -14,11 +15,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,7 @@ public abstract class Supervisor implements AutoCloseable {
     private final Semaphore reservation = new Semaphore(1);
     private final AtomicInteger unrequestedExitCount = new AtomicInteger();
     private volatile @Nullable Incarnation current;
-    private volatile LongConsumer powerLossListener = _ -> {};
+    private volatile Consumer<DiskLoss> powerLossListener = _ -> {};
     private volatile boolean shutDown;
 
     protected Supervisor(EngineLauncher launcher, TaskScope tasks, Duration startTimeout, List<Service> dependencies) {
@@ -82,8 +83,8 @@ public abstract class Supervisor implements AutoCloseable {
 
     protected abstract void onExit(int incarnation, int exitCode, boolean requested);
 
-    /** {@code listener} gets the number of dropped bytes after each crash on a volatile disk, once the exit is recorded. */
-    public void setPowerLossListener(LongConsumer listener) {
+    /** {@code listener} is called after each crash on a volatile disk, once the exit is recorded. */
+    public void setPowerLossListener(Consumer<DiskLoss> listener) {
         powerLossListener = listener;
     }
 
@@ -233,9 +234,9 @@ public abstract class Supervisor implements AutoCloseable {
     private boolean losePower() {
         return launcher.findDisks()
                 .map(disks -> {
-                    OptionalLong droppedBytes = disks.dropUnsyncedWrites(getProcessName());
-                    droppedBytes.ifPresent(powerLossListener);
-                    return droppedBytes.isPresent();
+                    Optional<DiskLoss> loss = disks.dropUnsyncedWrites(getProcessName());
+                    loss.ifPresent(powerLossListener);
+                    return loss.isPresent();
                 })
                 .orElse(true);
     }

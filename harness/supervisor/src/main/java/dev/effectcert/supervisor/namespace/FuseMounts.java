@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 
 /**
@@ -32,25 +33,35 @@ final class FuseMounts {
         }
     }
 
-    /** Creates {@code file} with one byte that is synced and one that is not. */
+    /** Creates {@code file} with one byte that is synced and one that is not, and renames it without a sync. */
     static String plantFile(int namespace, Path file) throws IOException {
+        Path renamedFile = locateRenamedFile(file);
         return MountNamespaces.callInNamespace(namespace, () -> {
             try (FileOutputStream output = new FileOutputStream(file.toFile())) {
                 output.write('s');
                 output.getFD().sync();
                 output.write('u');
             }
+            Files.move(file, renamedFile, StandardCopyOption.ATOMIC_MOVE);
             return "";
         });
     }
 
-    /** Deletes the planted {@code file}, and returns whether it had only its synced byte. */
+    /** Deletes the planted {@code file}, and returns whether it had its first name and only its synced byte. */
     static String verifyFile(int namespace, Path file) throws IOException {
+        Path renamedFile = locateRenamedFile(file);
         return MountNamespaces.callInNamespace(namespace, () -> {
+            if (Files.deleteIfExists(renamedFile)) {
+                return Boolean.toString(false);
+            }
             String content = Files.readString(file);
             Files.delete(file);
             return Boolean.toString(content.equals("s"));
         });
+    }
+
+    private static Path locateRenamedFile(Path file) {
+        return file.resolveSibling(file.getFileName() + "-name");
     }
 
     private static int openDevice(Arena arena) throws IOException {

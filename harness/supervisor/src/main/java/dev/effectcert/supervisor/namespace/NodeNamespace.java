@@ -79,12 +79,12 @@ public final class NodeNamespace implements AutoCloseable {
         }
     }
 
-    /** Creates {@code file} in the mount namespace, with one byte that is synced and one that is not. */
+    /** Creates {@code file} in the mount namespace, with one byte that is synced and one that is not, and renames it. */
     public void plantUnsyncedWrite(Path file) throws IOException {
         var _ = sendMountRequest("plant", file);
     }
 
-    /** Deletes the planted {@code file}, and returns whether it had only its synced byte. */
+    /** Deletes the planted {@code file}, and returns whether it had its first name and only its synced byte. */
     public boolean verifyPlantedWriteLost(Path file) throws IOException {
         return Boolean.parseBoolean(sendMountRequest("verify", file));
     }

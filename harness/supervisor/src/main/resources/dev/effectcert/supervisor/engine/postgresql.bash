@@ -12,7 +12,7 @@ if ! command -v initdb >/dev/null; then
   exit 127
 fi
 # Debian's psql and pg_isready on PATH are Perl scripts, which take far longer to start than the programs.
-PATH=$(dirname "$(command -v initdb)"):$PATH
+PATH=$(dirname "$(readlink -f "$(command -v initdb)")"):$PATH
 
 as_server_user=()
 if ((EUID == 0)); then

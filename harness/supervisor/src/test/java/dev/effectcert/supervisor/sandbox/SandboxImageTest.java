@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.supervisor.disk.DiskLoss;
 import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.sandbox.image.ImageUnpacker;
 import java.nio.charset.StandardCharsets;
@@ -126,7 +127,7 @@ class SandboxImageTest extends SandboxFixture {
                     .onExit()
                     .get();
 
-            assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(5);
+            assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(new DiskLoss(5, 1));
         }
     }
 

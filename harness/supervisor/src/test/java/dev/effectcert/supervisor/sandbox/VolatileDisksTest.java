@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.effectcert.supervisor.disk.DiskLoss;
 import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import dev.effectcert.supervisor.process.ProcessSpec;
@@ -47,11 +48,11 @@ class VolatileDisksTest extends SandboxFixture {
                 cd $DATA
                 printf 12 >appended; sync appended; printf 345 >>appended
                 printf old >replaced; sync replaced; printf newer >replaced
-                printf lost >created
+                printf lost >created; sync .
                 cat early appended replaced created
                 """)).isEqualTo("before12345newerlost");
 
-        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(3 + 5 + 4);
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(new DiskLoss(3 + 5 + 4, 0));
 
         assertThat(runScript("cd $DATA; for name in $(ls -A); do echo $name=$(<$name); done"))
                 .isEqualTo("appended=12\ncreated=\nearly=before\nreplaced=old\n");
@@ -68,6 +69,7 @@ class VolatileDisksTest extends SandboxFixture {
     })
     void shouldHonorEachWayOfSyncing(String option, int expectedSize) throws Exception {
         mountDisk();
+        runScript("touch $DATA/file; sync $DATA");
         assertThat(runScript("dd if=/dev/zero of=$DATA/file bs=4096 count=1 " + option + " && echo written"))
                 .isEqualTo("written\n");
 
@@ -114,10 +116,44 @@ class VolatileDisksTest extends SandboxFixture {
         // The start of a process is no sync.
         runScript("true");
 
-        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(4);
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(new DiskLoss(4, 0));
 
         assertThat(runScript("cat $DATA/file")).isEqualTo("kept");
         assertThat(failure).isNotDone();
+    }
+
+    @Test
+    void shouldUndoTheChangesOfNamesSinceTheLastSync() throws Exception {
+        String listing =
+                "cd $DATA; find . -mindepth 1 -printf '%p %y %n\\n' | sort; grep -r . | sort; cat new moved/file";
+        mountDisk();
+        runScript("""
+                cd $DATA; mkdir -p renamed removed/empty
+                for name in deleted replaced temporary renamed/file; do echo $name >$name; sync $name; done
+                """);
+        String expected = runScript(listing);
+        assertThat(runScript("""
+                cd $DATA; rm deleted; mv temporary replaced; mv renamed moved; rm -r removed
+                mkdir deleted; ln moved/file deleted/link; echo text >new; cat new moved/file
+                """)).isEqualTo("text\nrenamed/file\n");
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(new DiskLoss(5, 9));
+
+        assertThat(runScript(listing)).isEqualTo(expected).contains("replaced:replaced", "temporary:temporary");
+        assertThat(runScript("cd $DATA; touch removed/empty/file && echo usable"))
+                .isEqualTo("usable\n");
+        assertThat(failure).isNotDone();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, temporary", "sync ., final", "sync final, final", "sync other, final", "sync -f ., final"})
+    void shouldKeepARenameOnlyIfASyncFollowsIt(String command, String expectedName) throws Exception {
+        mountDisk();
+        runScript("cd $DATA; touch other; printf text >temporary; sync temporary; mv temporary final; " + command);
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).isPresent();
+
+        assertThat(runScript("cd $DATA; grep -r .")).isEqualTo(expectedName + ":text\n");
     }
 
     @Test
@@ -153,6 +189,7 @@ class VolatileDisksTest extends SandboxFixture {
         mountDisk();
 
         assertThat(runScript(script)).isEqualTo(expected).contains("connected", "700", "1 86400");
+        disks.syncWrites();
         await().untilAsserted(() -> assertThat(root.resolve("backing")).isEmptyDirectory());
     }
 
@@ -171,7 +208,7 @@ class VolatileDisksTest extends SandboxFixture {
         await().until(() -> disks.hasHeldSync(NODE));
         assertThat(crashed.kill()).isTrue();
 
-        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(4);
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(new DiskLoss(4, 0));
         assertThat(runScript("sync $DATA/file; cat $DATA/file")).isEqualTo("kept");
     }
 
