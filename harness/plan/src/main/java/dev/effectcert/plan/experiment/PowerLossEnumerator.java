@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 final class PowerLossEnumerator {
     private static final Set<ActionKind> CRASHES =
             EnumSet.of(ActionKind.CRASH_HOST, ActionKind.CRASH_SERVICES, ActionKind.CRASH_MEMBER);
+    /** The crash itself excuses the repeat of a step that is not settled, whether or not its checkpoint was synced. */
+    private static final Set<Precondition> PRECONDITIONS = EnumSet.of(Precondition.NONE, Precondition.SETTLED_STEP);
 
     private PowerLossEnumerator() {}
 
@@ -29,7 +31,8 @@ final class PowerLossEnumerator {
     /** What a process has lost does not depend on how long it stays down, and only one that returns at once reads it in time to matter. */
     private static boolean isPlainCrash(Experiment experiment) {
         List<Injection> injections = experiment.injections();
-        return experiment.withInjections(List.of()).equals(createExperiment(TWO_STEPS))
+        return experiment.workflow().equals(TWO_STEPS)
+                && PRECONDITIONS.contains(experiment.precondition())
                 && !Enumerator.hasEquivalentAtReply(injections.getFirst())
                 && injections.stream()
                         .filter(injection -> injection.release() == Release.AT_ONCE)

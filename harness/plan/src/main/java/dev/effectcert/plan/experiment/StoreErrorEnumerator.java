@@ -20,11 +20,21 @@ final class StoreErrorEnumerator {
         if (!trace.base().equals(Enumerator.createExperiment(WorkflowShape.TWO_STEPS))) {
             return Stream.empty();
         }
-        Stream<List<Injection>> errors = Stream.concat(streamRequestErrors(manifest, trace), streamOutages(manifest))
-                .flatMap(error -> Stream.of(List.of(error), List.of(error, FINAL_STOP)));
-        return Stream.of(Stream.of(List.of(FINAL_STOP)), errors, streamLaterTakeovers(manifest, trace))
-                .flatMap(sequences -> sequences)
-                .map(trace.base()::withInjections);
+        Stream<List<Injection>> errors =
+                streamErrors(manifest, trace).flatMap(error -> Stream.of(List.of(error), List.of(error, FINAL_STOP)));
+        return Stream.concat(
+                Stream.of(Stream.of(List.of(FINAL_STOP)), errors, streamLaterTakeovers(manifest, trace))
+                        .flatMap(sequences -> sequences)
+                        .map(trace.base()::withInjections),
+                // An error excuses the repeat of an earlier step unless that step is settled.
+                streamErrors(manifest, trace)
+                        .filter(error -> error.point().computeLatestGate() >= 1)
+                        .map(error ->
+                                new Experiment(WorkflowShape.TWO_STEPS, Precondition.SETTLED_STEP, List.of(error))));
+    }
+
+    private static Stream<Injection> streamErrors(Manifest manifest, Trace trace) {
+        return Stream.concat(streamRequestErrors(manifest, trace), streamOutages(manifest));
     }
 
     /** Lists one error at each request of a recovery, of parallel branches, of a child workflow, and of a retry, a timer, a signal or a tick. */

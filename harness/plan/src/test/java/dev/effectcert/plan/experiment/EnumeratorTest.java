@@ -38,6 +38,20 @@ class EnumeratorTest {
     private static final Trace TRACE = new Trace(BASES.getFirst(), POINTS, true, false);
 
     @Test
+    void shouldRequireStoreErrorsAndLossesOfPowerAfterASettledStep() {
+        List<Experiment> settled = Enumerator.listRequired(MANIFEST, TRACE).stream()
+                .filter(experiment -> experiment.precondition() == Precondition.SETTLED_STEP)
+                .toList();
+
+        assertThat(settled).anyMatch(Experiment::hasPowerLoss);
+        assertThat(settled)
+                .flatMap(Experiment::injections)
+                .filteredOn(injection -> injection.action() == ActionKind.REJECT_REQUEST)
+                .map(injection -> injection.point().shape())
+                .containsExactly("complete ?");
+    }
+
+    @Test
     void shouldRequireEveryActionAndPreconditionUnderDistinctIds() {
         List<Experiment> experiments = Enumerator.listRequired(MANIFEST, TRACE);
         List<Experiment> withScenarios = Stream.concat(
