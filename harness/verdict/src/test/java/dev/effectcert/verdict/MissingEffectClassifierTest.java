@@ -14,6 +14,8 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
@@ -70,6 +72,22 @@ class MissingEffectClassifierTest {
                 .injectFault(CRASH, REMOTE, 10, 3000)
                 .abandonStep(2500)
                 .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, UNDETERMINED_LOSS", "false, LOST_EFFECT"})
+    void shouldDoubtALossBeforeTheLateEffectOfThePreviousStepIfTheStepHadBegun(boolean hasBegun, Reason expected) {
+        StepScript script = scriptStep()
+                .injectFault(CRASH, A, 10, 100)
+                .addEvent(15, new HostExited(A, 137, true))
+                .addEvent(100, new HostReady(History.RESTARTED_A))
+                .sendNeighbor(-1, History.B, 200)
+                .abandonStep(2500);
+        if (hasBegun) {
+            script.holdAtGate(A, "first", 5, 6);
+        }
+
+        script.assertReasons(NO_LOST_EFFECT, expected);
     }
 
     @Test

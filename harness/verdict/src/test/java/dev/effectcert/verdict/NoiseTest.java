@@ -27,6 +27,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Noise leaves a repeat undetermined at most, and what is neither a loss nor noise leaves it unjustified. */
 class NoiseTest {
+    /** After an outage, each host can claim the step under a lease of the whole host that ends at once. */
+    @ParameterizedTest
+    @CsvSource({"true, UNDETERMINED_REPEAT", "false, UNJUSTIFIED_REPEAT"})
+    void shouldDoubtOneLeaseOfEachHostAfterAnOutage(boolean movesToOtherHost, Reason expected) {
+        var second = movesToOtherHost ? B : A;
+        var third = movesToOtherHost ? History.C : A;
+
+        scriptStep()
+                .crashServices(-1800, -10)
+                .holdAtGate(A, "first", 5, 3000)
+                .holdAtGate(second, "second", 60, 3000)
+                .holdAtGate(third, "third", 120, 3000)
+                .sendEffect(A, "first", 3010)
+                .sendEffect(second, "second", 3020)
+                .sendEffect(third, "third", 3030)
+                .assertRepeat(expected);
+    }
+
     /**
      * Host A loses its lease in a partition, and claims the step again over a stall threshold later. The partition cannot end that
      * execution too, but a later stall can.

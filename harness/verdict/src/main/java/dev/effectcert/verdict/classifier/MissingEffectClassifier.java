@@ -109,7 +109,7 @@ public final class MissingEffectClassifier {
             Recorded<?> end = findFirstAttempt(workflow, abandonedSteps.nextClearBit(step))
                     .filter(next -> !history.clocks().isBefore(next, opening))
                     .orElse(completion);
-            violation = classifyAbandonment(getRecords(step), opening, end, records);
+            violation = classifyAbandonment(getRecords(step), submission, opening, end, records);
         }
         return violation.map(finding -> findPossibleFailure(workflow, step, records)
                 .filter(_ -> finding.reason() != Reason.HARNESS_STALLED)
@@ -179,7 +179,7 @@ public final class MissingEffectClassifier {
     }
 
     private Optional<Finding> classifyAbandonment(
-            StepRecords step, Recorded<?> opening, Recorded<?> end, List<RecordId> records) {
+            StepRecords step, Recorded<?> submission, Recorded<?> opening, Recorded<?> end, List<RecordId> records) {
         if (owners == null) {
             owners = new WorkflowOwners(history);
         }
@@ -190,8 +190,11 @@ public final class MissingEffectClassifier {
         }
         String predicate = "was abandoned without an effect, and no execution of it is known to have been lost";
         LossSearch doubtSearch = new LossSearch(history, step, Premises.createPossible(history.plan()));
+        // An earlier effect that was sent late does not bound a step that had already begun.
+        boolean beganEarlier = step.listEvents(GateEntered.class).stream()
+                .anyMatch(entry -> history.clocks().isBefore(entry, opening));
         return Optional.of(
-                switch (doubtSearch.matchAbandonment(opening, end, _ -> true)) {
+                switch (doubtSearch.matchAbandonment(beganEarlier ? submission : opening, end, _ -> true)) {
                     case Matcher.Assignment(Match match) ->
                         Finding.createForStep(
                                 match.labNoise().isPresent() ? Reason.HARNESS_STALLED : Reason.UNDETERMINED_LOSS,

@@ -54,6 +54,8 @@ public record Loss(Type type, Sender executor, long timeNs, long nextClaimNs, Fa
     boolean isUsedUpBy(Loss earlier) {
         return type.isSingleUse()
                 && earlier.type.isSingleUse()
+                // An outage or a stall ages the lease of every host, and each of those can end once.
+                && (type.rule() != Rule.LATE_RENEWAL || executor.equals(earlier.executor))
                 && (type.rule() == earlier.type.rule() || (endsLease() && earlier.endsLease()))
                 && !Collections.disjoint(cause.records(), earlier.cause.records());
     }

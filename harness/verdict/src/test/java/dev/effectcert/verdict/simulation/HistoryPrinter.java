@@ -12,7 +12,7 @@ final class HistoryPrinter {
     private HistoryPrinter() {}
 
     static String formatHistory(JudgedHistory history) {
-        Context context = Simulation.runSimulation(history.seed()).context;
+        Context context = Simulation.runSimulation(history.seed(), history.options()).context;
         var text = new StringBuilder("Seed %s: %s%n".formatted(history.seed(), history.design()));
         history.errors().forEach(error -> text.append(error).append('\n'));
         history.steps().stream()

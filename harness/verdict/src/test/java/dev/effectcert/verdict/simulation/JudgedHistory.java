@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  */
 record JudgedHistory(
         long seed,
+        Simulation.Options options,
         EngineDesign design,
         boolean hasOnlyNoise,
         boolean hasNoise,
@@ -106,6 +107,7 @@ record JudgedHistory(
         }
         return new JudgedHistory(
                 simulation.evidence.getRun().seed(),
+                simulation.options,
                 context.design(),
                 simulation.hasOnlyNoise,
                 context.truth().incidents.hasNoise() || context.design().healthLatencyNs() > 0,

@@ -60,25 +60,25 @@ class LeaseSimulationTest {
     /** Those closes are noise then, which the oracle lets excuse nothing. */
     @Test
     void shouldGiveNoWrongVerdictIfClaimsAheadIsDeclaredAndTheStoreClosesConnections() {
+        assertNoWrongVerdictWithClaimsAhead(/* storeClosesConnections= */ true, /* holdsSuccessors= */ false);
+    }
+
+    /** An execution can then meet noise long after an earlier delay that it survived. */
+    @Test
+    void shouldGiveNoWrongVerdictIfClaimsAheadIsDeclaredAndSuccessorsAreSlow() {
+        assertNoWrongVerdictWithClaimsAhead(/* storeClosesConnections= */ false, /* holdsSuccessors= */ true);
+    }
+
+    private static void assertNoWrongVerdictWithClaimsAhead(boolean storeClosesConnections, boolean holdsSuccessors) {
         List<JudgedHistory> declared =
                 JudgedHistory.judgeSeeds(Long.getLong("simulation.firstSeed", 1), histories.size() / 2, seed -> {
                     boolean claimsAhead =
                             EngineDesign.drawDesign(new RandomSource(seed)).keepsLeaseInWait();
-                    return Simulation.runSimulation(seed, new Simulation.Options(false, claimsAhead, true, false));
+                    return Simulation.runSimulation(
+                            seed, new Simulation.Options(false, claimsAhead, storeClosesConnections, holdsSuccessors));
                 });
         System.out.println(new SummaryTable(declared).formatSummary());
         assertNoWrongVerdict(declared);
-    }
-
-    /** One process can then lose a step twice, once to a fault and once to noise. */
-    @Test
-    void shouldGiveNoWrongVerdictIfSuccessorsAreSlow() {
-        List<JudgedHistory> slow = JudgedHistory.judgeSeeds(
-                Long.getLong("simulation.firstSeed", 1),
-                histories.size() / 4,
-                seed -> Simulation.runSimulation(seed, Simulation.Options.HELD_SUCCESSORS));
-        System.out.println(new SummaryTable(slow).formatSummary());
-        assertNoWrongVerdict(slow);
     }
 
     private static void assertNoWrongVerdict(List<JudgedHistory> judgedHistories) {
@@ -151,7 +151,7 @@ class LeaseSimulationTest {
 
         List<Outcome> outcomes = listOutcomesBesideAFault();
 
-        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(456);
+        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(452);
         assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(186);
         assertThat(histories.stream()
                         .filter(history -> history.isCorrectEngine() && history.getOutcome() != Outcome.PASS))
@@ -160,7 +160,7 @@ class LeaseSimulationTest {
                         .filter(history ->
                                 history.hasViolationWith(Exposure.NOISE) && history.getOutcome() == Outcome.FAIL)
                         .count())
-                .isGreaterThanOrEqualTo(407);
+                .isGreaterThanOrEqualTo(406);
     }
 
     /** Such a violation leaves the records of a permitted repeat. */

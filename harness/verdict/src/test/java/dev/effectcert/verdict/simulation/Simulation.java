@@ -35,11 +35,11 @@ final class Simulation {
      */
     record Options(boolean isTwin, Boolean claimsAhead, boolean storeClosesConnections, boolean holdsSuccessors) {
         static final Options DEFAULT = new Options(false, null, false, false);
-        static final Options HELD_SUCCESSORS = new Options(false, null, false, true);
     }
 
     private static final long TIME_LIMIT_NS = 600_000 * MILLISECOND_NS;
 
+    final Options options;
     final Context context;
     final SimulatedEvidence evidence;
 
@@ -56,6 +56,7 @@ final class Simulation {
     private int nextCanaryStep;
 
     private Simulation(long seed, Options options) {
+        this.options = options;
         var random = new RandomSource(seed);
         EngineDesign design = EngineDesign.drawDesign(random);
         // Beside a fault, the oracle cannot tell what the judge made of noise.
