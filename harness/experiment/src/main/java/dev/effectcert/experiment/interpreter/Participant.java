@@ -96,13 +96,21 @@ final class Participant {
 
     void observeGate(Gate gate) {
         latestGate = gate;
-        if (approach.waitsAtGate(gate.step())) {
-            enteredGates.add(gate);
-        }
+        enteredGates.add(gate);
     }
 
     boolean holdsGate(Gate gate) {
-        return !isDropped && !hasLeftGate && enteredGates.contains(gate);
+        return !isDropped
+                && !hasLeftGate
+                && approach.waitsAtGate(gate.step())
+                && (enteredGates.contains(gate) || isLiveOwner(gate));
+    }
+
+    /** An owner that was to be displaced must resume with the release. Any other may as well stay in its step. */
+    private boolean isLiveOwner(Gate gate) {
+        return injectionIndex > 0
+                && !experiment.injections().get(injectionIndex - 1).release().awaitsEvent()
+                && gate.response().isConnectionOpen();
     }
 
     /** Returns whether this takes over {@code ack}, which follows the workflow's effect number {@code effectCount}. */
@@ -180,6 +188,10 @@ final class Participant {
     /** Returns how long an ack or a message has been held, against which the engine's timeouts run. */
     Optional<Duration> findHoldTime() {
         return Optional.ofNullable(holdAge).map(Stopwatch::getElapsedTime);
+    }
+
+    Stopwatch getHoldAge() {
+        return Objects.requireNonNull(holdAge);
     }
 
     boolean isPeriodic() {

@@ -34,6 +34,9 @@ final class Rendezvous {
     /** Fewer connections are more likely to have fixed roles, such as a client's and a worker's. */
     private static final int MIN_POOL_SIZE = 3;
 
+    /** The share of the parking time for which a few parked workflows may keep a majority waiting. */
+    private static final int MINORITY_PERCENT = 30;
+
     private enum Phase {
         /** The workflows run to the starts of their approaches. */
         GATHERING,
@@ -58,6 +61,9 @@ final class Rendezvous {
     private int arrivalCount;
     private boolean areAllSubmitted;
     private boolean wasMoving;
+    /** The effects behind an ack have waited for as long as that was held. */
+    private @Nullable Stopwatch blockerAge;
+
     private @Nullable SharedRelease release;
 
     /**
@@ -132,6 +138,12 @@ final class Rendezvous {
                     participant -> pending.contains(participant) && (areAllSubmitted || participant.hasLongApproach()));
         }
         boolean isUrgent = findHoldTime().isPresent();
+        if (isUrgent && pending.size() > arrivalCount) {
+            // The early ones would get the fault to themselves, so they are left to a later round.
+            boolean isDue = hasUsedParkingTime(MINORITY_PERCENT);
+            dropParticipants(participant -> isDue && participant.findHoldTime().isPresent());
+            return isDue;
+        }
         boolean startsSubmissions = !areAllSubmitted && (isOverdue || isUrgent || !awaitsLongApproach);
         if (startsSubmissions) {
             areAllSubmitted = true;
@@ -199,11 +211,12 @@ final class Rendezvous {
 
     private boolean parkWorkflows() {
         boolean isLastWave = !laterWaves.hasNext();
-        Duration deadline =
-                times.getParkingTime().multipliedBy(wave.getDeadlinePercent()).dividedBy(100);
-        boolean isOverdue = findHoldTime()
-                .map(holdTime -> holdTime.compareTo(deadline) >= 0)
-                .orElseGet(() -> sinceProgress.hasReached(isLastWave ? longApproachTime : times.getReactionTime()));
+        if (wave == Wave.GATEWAY_POINTS && unblockEffects()) {
+            return true;
+        }
+        boolean isOverdue = findHoldTime().isPresent()
+                ? hasUsedParkingTime(wave.getDeadlinePercent())
+                : sinceProgress.hasReached(isLastWave ? longApproachTime : times.getReactionTime());
         // Behind a held reply, a later request comes only on another connection, which the next wave does not block.
         boolean isWaveOver = (wave == Wave.LATER_REQUESTS && hasParkedReply())
                 || participants.stream()
@@ -220,6 +233,30 @@ final class Rendezvous {
         return true;
     }
 
+    /** A host may send no further effects until those in flight are acknowledged. The others then follow in one batch. */
+    private boolean unblockEffects() {
+        List<Participant> blockers = participants.stream()
+                .filter(participant -> participant.findHoldTime().isPresent())
+                .toList();
+        long blockedCount = participants.stream()
+                .filter(participant -> !participant.hasFinishedWave(wave))
+                .count();
+        if (blockerAge != null
+                || blockedCount <= blockers.size()
+                || !blockers.stream().allMatch(Participant::isParked)
+                || !hasUsedParkingTime(MINORITY_PERCENT)) {
+            return false;
+        }
+        blockerAge = blockers.getFirst().getHoldAge();
+        dropParticipants(blockers::contains);
+        return true;
+    }
+
+    private boolean hasUsedParkingTime(int percent) {
+        Duration limit = times.getParkingTime().multipliedBy(percent).dividedBy(100);
+        return findHoldTime().filter(holdTime -> holdTime.compareTo(limit) >= 0).isPresent();
+    }
+
     private boolean hasParkedReply() {
         return participants.stream()
                 .anyMatch(participant -> participant.isParked()
@@ -228,8 +265,9 @@ final class Rendezvous {
     }
 
     private Optional<Duration> findHoldTime() {
-        return participants.stream()
-                .flatMap(participant -> participant.findHoldTime().stream())
+        return Stream.concat(
+                        participants.stream().flatMap(participant -> participant.findHoldTime().stream()),
+                        Stream.ofNullable(blockerAge).map(Stopwatch::getElapsedTime))
                 .max(Comparator.naturalOrder());
     }
 

@@ -421,6 +421,61 @@ class RoundTest {
     }
 
     @Test
+    void shouldLeaveAnEarlyMinorityToALaterRound() {
+        FakeCell cell = new FakeCell(
+                Stream.of(CREATE_REQUEST, SECOND_GATE, SECOND_GATE)
+                        .map(point -> createExperiment(
+                                new Injection(GATE, CRASH_HOST, COMPLETION), new Injection(point, CRASH_HOST, AT_ONCE)))
+                        .toList(),
+                RoundTest::findApproach);
+        List.of(0, 2, 4).forEach(step -> cell.enterGate(0, step));
+        cell.advanceClock(2300);
+        assertThat(cell.sendRequest(1, "create workflow-0")).isEqualTo(Decision.HOLD);
+
+        cell.advanceClock(500);
+        assertThat(cell.heldMessages).isEmpty();
+        List.of(3, 5).forEach(step -> cell.enterGate(1, step));
+        cell.advanceClock(0);
+
+        assertThat(listApplied(cell)).containsExactly(0, 1, 2, 1, 2);
+    }
+
+    @Test
+    void shouldSendAnAckThatKeepsMostEffectsBackWithoutExtendingTheParkingTime() {
+        FakeCell cell = startRound(CRASH_HOST, AT_ONCE, EFFECT, EFFECT, EFFECT, EFFECT);
+        List.of(0, 2, 4, 6).forEach(step -> cell.enterGate(0, step));
+        cell.advanceClock(0);
+        Response firstAck = cell.storeEffect(0, 0);
+
+        cell.advanceClock(60);
+        assertThat(firstAck.state).isEqualTo("sent");
+        List.of(2, 4).forEach(step -> cell.storeEffect(0, step));
+        cell.advanceClock(130);
+
+        assertThat(listApplied(cell)).containsExactly(1, 2);
+    }
+
+    @Test
+    void shouldKeepALiveOwnerAtItsGateUntilTheOthersAreReadyForTheSecondFault() {
+        Injection crash = new Injection(Point.atStep(Point.Kind.EFFECT, 1), CRASH_HOST, AT_ONCE);
+        FakeCell cell = new FakeCell(
+                Stream.of(SECOND_GATE, GATE)
+                        .map(point ->
+                                createExperiment(new Injection(point, ActionKind.RESET_CONNECTIONS, AT_ONCE), crash))
+                        .toList(),
+                RoundTest::findApproach);
+        Response ownerGate = cell.enterGate(0, 1);
+        cell.enterGate(0, 2);
+
+        cell.advanceClock(4400);
+        assertThat(ownerGate.state).isEqualTo("held");
+        cell.enterGate(0, 3);
+        cell.advanceClock(0);
+
+        assertThat(ownerGate.state).isEqualTo("sent");
+    }
+
+    @Test
     void shouldPassAHeartbeatThatComesBeforeTheGate() {
         FakeCell cell = startRound(CRASH_HOST, AT_ONCE, HEARTBEAT, GATE);
 
