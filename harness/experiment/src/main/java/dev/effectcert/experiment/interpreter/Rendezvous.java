@@ -125,12 +125,12 @@ final class Rendezvous {
             sinceProgress.restart();
         }
         boolean awaitsLongApproach = pending.stream().anyMatch(Participant::hasLongApproach);
-        // Those who wait under the earlier fault would keep it from its release, which the others await.
-        boolean isDeadlocked = participants.stream().anyMatch(Participant::waitsUnderFault)
-                && pending.stream().anyMatch(Participant::awaitsSharedRelease);
+        if (sinceProgress.hasReached(times.getReactionTime()) && resolveDeadlock()) {
+            return true;
+        }
         boolean isOverdue = (isFirst || arrivalCount > 0)
                 && sinceProgress.hasReached(
-                        awaitsLongApproach && !isDeadlocked
+                        awaitsLongApproach
                                 ? longApproachTime
                                 : times.getReactionTime().multipliedBy(2));
         if (isOverdue) {
@@ -158,6 +158,18 @@ final class Rendezvous {
         }
         steerClaims();
         return startsSubmissions;
+    }
+
+    /** Those who wait under an earlier fault keep it from the release that others await. Returns whether the smaller group was dropped. */
+    private boolean resolveDeadlock() {
+        List<Participant> underFault =
+                participants.stream().filter(Participant::waitsUnderFault).toList();
+        List<Participant> awaitingRelease = participants.stream()
+                .filter(participant -> participant.awaitsSharedRelease() && !participant.detectArrival())
+                .toList();
+        List<Participant> minority = underFault.size() < awaitingRelease.size() ? underFault : awaitingRelease;
+        dropParticipants(minority::contains);
+        return !minority.isEmpty();
     }
 
     /** A heartbeat cannot be brought about, so the parking begins shortly before the next one. */

@@ -421,6 +421,29 @@ class RoundTest {
     }
 
     @Test
+    void shouldLetAWorkflowCompleteThatKeepsTheFirstFaultOfMostFromItsRelease() {
+        Injection crash = new Injection(Point.atStep(Point.Kind.EFFECT, 1), CRASH_HOST, AT_ONCE);
+        FakeCell cell = new FakeCell(
+                Stream.of(GATE, GATE, SECOND_GATE)
+                        .map(point ->
+                                createExperiment(new Injection(point, PAUSE_HOST, Release.NEXT_STEP_AT_GATE), crash))
+                        .toList(),
+                RoundTest::findApproach);
+        List.of(0, 2, 5).forEach(step -> cell.enterGate(0, step));
+        cell.advanceClock(2300);
+        List.of(1, 3, 5).forEach(step -> cell.enterGate(1, step));
+        cell.advanceClock(500);
+
+        cell.storeEffect(1, 5);
+        cell.completedWorkflows.add(2);
+        cell.advanceClock(900);
+        List.of(1, 3).forEach(step -> cell.storeEffect(1, step));
+        cell.advanceClock(0);
+
+        assertThat(listApplied(cell)).containsExactly(0, 1, 2, 0, 1);
+    }
+
+    @Test
     void shouldLeaveAnEarlyMinorityToALaterRound() {
         FakeCell cell = new FakeCell(
                 Stream.of(CREATE_REQUEST, SECOND_GATE, SECOND_GATE)
