@@ -53,13 +53,16 @@ final class MachineLoad {
         return machine.failureCountsByRun().getOrDefault(run.runId(), 0);
     }
 
-    int countFreeSlots(ScheduledRun run) {
+    /** Traces are few and mostly wait, and the experiments that would follow the load must wait for them. */
+    int countFreeSlots(ScheduledRun run, WorkItem item) {
         AgentCapacity capacity = machine.capacity();
         int slotCount = loadingRuns.stream()
                 .mapToInt(loading -> switch (loading.loadPolicy()) {
                     case AFTER_CELLS -> capacity.slotCount();
                     case PAUSES_OWN_CELLS ->
-                        loading.runId().equals(run.runId()) ? capacity.slotCountBesideLoad() : capacity.slotCount();
+                        loading.runId().equals(run.runId()) && !item.isTrace()
+                                ? capacity.slotCountBesideLoad()
+                                : capacity.slotCount();
                     case EXCLUSIVE -> 0;
                 })
                 .min()

@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.plan.experiment.CellKind;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,6 +23,9 @@ final class RunDemand {
     final Map<String, Integer> openCellCountsByKind = new HashMap<>();
     int idleCellCount;
     int reservedCellCount;
+    /** The items that the open cells will repeat before their quiet windows. */
+    int repetitionCount;
+
     boolean hasRunningItem;
 
     /** Whether a trace is queued or running, and can still yield items of any kind. */
@@ -61,6 +65,13 @@ final class RunDemand {
     /** A reserved cell takes any item once the run has no other cell, for which the machines may have no room. */
     boolean fitsReservedCell(WorkItem item) {
         return item.awaitsTraces() || reservedCellCount == openCellCountsByKind.getOrDefault(item.cellKind(), 0);
+    }
+
+    /** Returns whether an ordinary cell with {@code itemCount} items of its own has more left to do than the mean one. */
+    boolean exceedsMeanShare(int itemCount) {
+        int cellCount = openCellCountsByKind.getOrDefault(Job.ORDINARY_CELL_KIND, 0);
+        return !hasPendingTrace
+                && itemCount * cellCount > repetitionCount + queuedCountsByKind.getOrDefault(Job.ORDINARY_CELL_KIND, 0);
     }
 
     private void countQueuedItem(WorkItem item, int change) {

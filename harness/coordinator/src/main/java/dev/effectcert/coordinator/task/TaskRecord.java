@@ -6,6 +6,7 @@ import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.experiment.scheduler.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,6 +70,13 @@ public record TaskRecord(
     /** Returns whether a restart of its hosts would erase a long fault, which would then run again. */
     boolean isReserved() {
         return attempts.getLast().item().reservesCell();
+    }
+
+    /** Counts the items that this cell must repeat before its quiet window, if it takes a further one. */
+    int countRepetitions() {
+        return (int) attempts.stream()
+                .filter(attempt -> attempt.item().listJobs().stream().anyMatch(Job::isErasedByNextJob))
+                .count();
     }
 
     String getCellKind() {

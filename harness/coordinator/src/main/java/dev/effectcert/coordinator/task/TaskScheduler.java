@@ -68,6 +68,7 @@ final class TaskScheduler {
     void scheduleItems() {
         List<ScheduledRun> runs = table.listActiveRuns();
         startMainWork(runs);
+        loads.values().forEach(this::drainCellsWithRepetitions);
         placeCellItems(runs.stream()
                 .filter(run -> startedRunIds.contains(run.runId())
                         || !table.getCoverage(run.runId()).awaitsMainWork())
@@ -138,6 +139,7 @@ final class TaskScheduler {
         if (load != null && isOpen) {
             addOpenCell(demand, load, cell.getCellKind());
             countReservation(demand, load, cell, 1);
+            demand.repetitionCount += cell.countRepetitions();
         } else if (load != null) {
             load.cellCount++;
             load.drainingCellCount++;
@@ -227,13 +229,13 @@ final class TaskScheduler {
         boolean sparesMachines = loads.values().stream()
                 .anyMatch(load -> !load.isSparedFromCells && load.machine.isResponding() && load.acceptsRun(run));
         Optional<MachineLoad> selected = loads.values().stream()
-                .filter(load -> load.countFreeSlots(run) > 0)
+                .filter(load -> load.countFreeSlots(run, item) > 0)
                 .filter(hasIdleCell.or(load -> !sparesMachines || !load.isSparedFromCells))
                 .filter(hasIdleCell.or(
                         load -> load.admitsItem(demand, item) && demand.allowsNewCell(item, load.hasRoomForCell())))
                 .max(Comparator.comparing(hasIdleCell::test)
                         .thenComparing(MachineLoad::hasRoomForCell)
-                        .thenComparingInt(load -> load.countFreeSlots(run) - load.idleCells.size()));
+                        .thenComparingInt(load -> load.countFreeSlots(run, item) - load.idleCells.size()));
         if (selected.isEmpty()) {
             return false;
         }
@@ -256,20 +258,39 @@ final class TaskScheduler {
         return true;
     }
 
+    /** A cell repeats its erased faults in series. One that began them only once the queue is empty would end the run alone. */
+    private void drainCellsWithRepetitions(MachineLoad load) {
+        for (TaskRecord cell : List.copyOf(load.idleCells)) {
+            RunDemand demand = getDemand(cell.id().runId());
+            int repetitionCount = cell.countRepetitions();
+            if (repetitionCount > 0 && demand.exceedsMeanShare(repetitionCount)) {
+                demand.repetitionCount -= repetitionCount;
+                drainIdleCell(load, cell);
+            }
+        }
+    }
+
     /** Makes room for the team of {@code run} on each full machine, up to an equal share. Every draining cell counts as its room. */
     private void evictCells(ScheduledRun run) {
         for (MachineLoad load : loads.values()) {
             for (TaskRecord cell : load.hasRoomForCell() ? List.<TaskRecord>of() : List.copyOf(load.idleCells)) {
                 String team = table.getRun(cell.id()).team();
                 if (load.countOpenCells(team) > load.countOpenCells(run.team()) + load.drainingCellCount + 1) {
-                    load.idleCells.remove(cell);
-                    load.openCellCountsByTeam.merge(team, -1, Integer::sum);
-                    load.drainingCellCount++;
-                    getDemand(cell.id().runId()).idleCellCount--;
-                    drainCell(cell);
+                    drainIdleCell(load, cell);
                 }
             }
         }
+    }
+
+    private void drainIdleCell(MachineLoad load, TaskRecord cell) {
+        RunDemand demand = getDemand(cell.id().runId());
+        load.idleCells.remove(cell);
+        load.openCellCountsByTeam.merge(demand.run.team(), -1, Integer::sum);
+        load.drainingCellCount++;
+        demand.idleCellCount--;
+        demand.openCellCountsByKind.merge(cell.getCellKind(), -1, Integer::sum);
+        countReservation(demand, load, cell, -1);
+        drainCell(cell);
     }
 
     private void drainCell(TaskRecord cell) {

@@ -144,6 +144,40 @@ class TaskSchedulerTest {
     }
 
     @Test
+    void shouldStartTracesBesideALoadThatLeavesNoRoomForExperiments() {
+        addRun(Stream.concat(
+                Stream.of(MAIN, new WorkItem("trace", 0, new Job(CRASH.experiment(), true, true))), streamCrashes(4)));
+        finishedPhaseCount = TaskDriver.LOAD_INDEX;
+
+        scheduleItems();
+
+        assertThat(listRunningCells())
+                .singleElement()
+                .matches(cell -> cell.attempts().getLast().item().isTrace());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 2, true", "4, 3, false", "1, 1, false"})
+    void shouldLetACellRepeatItsErasedFaultsWhileTheOthersTakeTheLastItems(
+            int cellCount, int queuedCount, boolean isDrained) {
+        capacity = new AgentCapacity(cellCount, cellCount);
+        Experiment reset = CRASH.experiment()
+                .withInjections(
+                        List.of(new Injection(Point.COMPLETION, ActionKind.RESET_CONNECTIONS, Release.AT_ONCE)));
+        addRun(Stream.concat(
+                Stream.of(new WorkItem("reset", 0, new Job(reset, false, true))),
+                streamCrashes(cellCount - 1 + queuedCount)));
+        scheduleItems();
+        reportCellItems();
+
+        scheduleItems();
+
+        assertThat(table.listUnjudgedTasks().getFirst().state() == TaskRecord.State.DRAINING)
+                .isEqualTo(isDrained);
+        assertThat(countRunningCells("run")).isEqualTo(queuedCount);
+    }
+
+    @Test
     void shouldStartMainWorkOnlyWhereItsHostsFit() {
         capacity = new AgentCapacity(4, 4, 15, 2);
         addRun("first", "red", ScheduledRun.LoadPolicy.EXCLUSIVE, MAIN);
@@ -236,17 +270,23 @@ class TaskSchedulerTest {
                         List.of(new Injection(
                                 Point.atStep(Point.Kind.GATE, step), ActionKind.HOLD_STEP, Release.COMPLETION))))
                 .map(experiment -> new WorkItem(experiment.computeId(), 0, new Job(experiment, false, true)));
-        List<WorkItem> items = Stream.concat(
-                        slowSteps, IntStream.range(0, 40).mapToObj(index -> new WorkItem("crash-" + index, 0, CRASH)))
-                .toList();
+        addRun(Stream.concat(slowSteps, streamCrashes(40)));
+    }
+
+    private static Stream<WorkItem> streamCrashes(int count) {
+        return IntStream.range(0, count).mapToObj(index -> new WorkItem("crash-" + index, 0, CRASH));
+    }
+
+    private void addRun(Stream<WorkItem> plannedItems) {
+        List<WorkItem> items = plannedItems.toList();
         table.activateRun(
                 new ScheduledRun(
                         "run",
                         "red",
                         Instant.EPOCH,
                         items,
-                        List.of(),
-                        ScheduledRun.LoadPolicy.EXCLUSIVE,
+                        List.of(8),
+                        ScheduledRun.LoadPolicy.PAUSES_OWN_CELLS,
                         Duration.ofHours(1)),
                 0);
     }

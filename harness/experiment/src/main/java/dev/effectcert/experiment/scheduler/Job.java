@@ -27,6 +27,14 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
         return !traced && SurvivedFaults.runsLast(experiment);
     }
 
+    /** Returns whether this is a survived fault that leaves stale connections, so that the cell's next job restarts its hosts. */
+    public boolean isErasedByNextJob() {
+        return !traced
+                && SurvivedFaults.containsExperiment(experiment)
+                && !SurvivedFaults.endsCell(experiment)
+                && !runsLast();
+    }
+
     /** As one of the last jobs it would run alone at the end, so it rather starts early on a cell that then takes no restart. */
     public boolean reservesCell() {
         return runsLast() && estimateLength() >= LEASES_PER_DEADLINE;
