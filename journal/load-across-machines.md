@@ -45,3 +45,17 @@ Races, controls and the start of hosts do not move, and neither does a workflow 
 
 The simulation runs the real queue under its faults, and also drops a tenth of the replies. In 200 seeds it moved 3,973 workflows, and 127 tasks had a service agent. Two mutations show that its check can fail.
 `LabLoadTest` pauses an agent with hosts and kills the coordinator during such a load, with the nodes as processes.
+
+## Measured with processes
+
+`benchmarks/lab/slow_agent.py` ran the reference engine with 16 hosts and 100,001 steps, once at each speed. Four agents with hosts had a core each, and the services, the witnesses and the cells shared three. Both runs passed.
+
+| The fourth agent's speed | Start of hosts | Controls | Races | Load | Harness time |
+|---|---|---|---|---|---|
+| 1 | 3.0 s | 2.2 s | 2.0 s | 50.2 s | 85.9 s |
+| A quarter | 24.7 s | 24.1 s | 13.5 s | 57.3 s | 127.4 s |
+
+The load took 1.14 times as long. That is optimistic, since the shared cores bounded it and the hosts' cores were half idle; if the hosts are the bound, three and a quarter agents need 1.23 times as long.
+
+**The whole run took 1.48 times as long, which misses the target of 1.3.** The stages that cannot move took nine times as long, not four, for a reason that was not found. They were 8% of this run.
+In a certification of DBOS they are about 107 s of 700, but largely waits, so only a run on eight machines can decide the target. Moving a group's hosts before they start would be the next step.
