@@ -38,4 +38,7 @@ A sample of the reference engine ran on 4 cores, beside 16 busy sessions for 25 
 | `HostStalled` | 304 | 9 |
 | Upper quartile of the measured slowdown, where 5 is correct | 13.5 | 4.8 |
 
+A blind engine with six members a cell still had one stall of 3 s on 5 cores. Ten idle cells got crashes of their services within 2 s, each on one low sample of the load, although the slowdown had been 3 for 20 s.
+The agent now admits no job above its minimum while the mean slowdown is 2.5 or more. That has a unit test, and was not measured. The gateways' event loops did not stall then, so blocked carrier threads or waits for the broker are further suspects.
+
 The trial's run was not repeated. Without autogroups, each thread of the agent already weighs as much as one of a host; that case was not measured.

@@ -32,6 +32,8 @@ public final class CellCapacity {
     private static final long DISK_BYTES_PER_STARTING_CELL = 48 << 20;
     // Scheduling delays, which are noise for every deployment, grow quickly with less idle time than this.
     private static final double MIN_IDLE_SHARE_FOR_JOB = 0.1;
+    // One sample of the load can fall between two bursts of starts, while threads still queue most of the time.
+    private static final double MAX_SLOWDOWN_FOR_JOB = 2.5;
     // A cell costs memory and polls until its seal, so one is added only if there is lasting room for its work.
     private static final double MIN_MEAN_IDLE_SHARE_FOR_CELL = 0.25;
     // Below this, the processors have room for the bursts of further starts, even beside a load, which cannot run
@@ -195,7 +197,7 @@ public final class CellCapacity {
         meanSlowdown += LOAD_SMOOTHING_FACTOR * (slowdown - meanSlowdown);
         int busyCount = countBusyCells();
         busyLimit = Math.clamp(
-                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB)
+                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) && meanSlowdown < MAX_SLOWDOWN_FOR_JOB
                         ? Math.min(busyCount + getMaxStartingCount(), backoff.computeLimit())
                         : 0,
                 Math.min(getMinBusyCount(), maxCellCount),

@@ -49,6 +49,19 @@ class CellCapacityTest {
     }
 
     @Test
+    void shouldAdmitNoFurtherJobWhileThreadsQueueDespiteAnIdleSample() {
+        addCells(10, State.WORKING);
+        assertThat(capacity.measureOffer().slotCount()).isGreaterThan(10);
+
+        machine.slowdown = 3;
+        for (int index = 0; index < 20; index++) {
+            capacity.measureOffer();
+        }
+
+        assertThat(capacity.measureOffer().slotCount()).isLessThan(10);
+    }
+
+    @Test
     void shouldOfferFewerSlotsThanCellsAreWorkingAfterAStall() {
         addCells(19, State.WORKING);
         CellCapacity.CellTask stalledCell = capacity.addCellTask();
