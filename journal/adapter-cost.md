@@ -80,4 +80,4 @@ A lab now gives each file of a build one fixed time, and the training gives that
 | 36 busy BullMQ cells on 4 cores, with the limit patched out | 63 lab stalls, 1,079 discarded attempts and `runner_blocked`. With the limit, 29 cells ran a third more experiments in 607 s against 769 s |
 
 Temporal stays the most expensive: a tenth of its experiments and the load took 2,800 processor seconds, before the change above. Its load
-alone takes 160 s, since the server completes about 23 steps a second.
+alone takes 160 s, since the server completes about [23 steps a second](temporal-throughput.md) on a busy machine.
