@@ -58,7 +58,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeCell implements Cell, Interception {
     final FakeSyncHold syncHold = new FakeSyncHold();
     /** With these timings a brief hold is 125 ms, a reaction 500 ms, a heartbeat 2,250 ms and an expiry 3,500 ms. */
-    private static final Plan PLAN = Plan.create(
+    static final Plan PLAN = Plan.create(
             1,
             Profiles.load(Profiles.QUICK),
             new Manifest(
@@ -105,6 +105,7 @@ final class FakeCell implements Cell, Interception {
     private final CellListener listener;
     private final MessageInterceptor interceptor;
     private final BooleanSupplier advance;
+    int interceptorCount;
     private long messageCount;
 
     static final class Response implements PendingResponse {
@@ -350,7 +351,8 @@ final class FakeCell implements Cell, Interception {
 
     @Override
     public void setInterceptor(MessageInterceptor interceptor) {
-        throw new UnsupportedOperationException();
+        // Each observer gets one request, whose shape tells which it was.
+        var _ = interceptor.interceptMessage(createMessage(0, Message.Kind.REQUEST, "request-" + interceptorCount++));
     }
 
     @Override
