@@ -34,10 +34,10 @@ The prototype's gain of 13 had eight points that never block each other.
 | A held reply blocks later replies, and a held request blocks everything | The reference, BullMQ | Waves: gateway points, replies, requests. A request that follows another exchange still needs a round without replies |
 | A heartbeat comes when it is due, and one message is the point of both its request and its reply | The same | The waves begin just before the next heartbeat. Its request and its reply need two rounds |
 | A held ack blocks the host's other effects | The reference, whose client has one batch of effects in flight | Acks are ordered too. An ack that keeps a majority back is sent, and the others then come as one batch |
-| Each parked message keeps a connection of the pool | DBOS | Exactly 4 messages parked in every round, with a pool of 5. The adapter now has DBOS's default of 10, which parks 9, and took the mean from 4.4 to 6.6 |
+| Each parked message keeps a connection of the pool | DBOS | Exactly 4 messages parked in every round, with a pool of 5. The adapter now has DBOS's default of 10, which parks 9. With other changes, that took the mean from 4.4 to 6.6 |
 | Workers, and one thread for all polls | db-scheduler | Nothing. It has 5 workers, and many of its points lack the workflow's id |
 | A timer or a poll decides when the point comes | Timers, signals, schedules | Only equal points share a round. Schedules run alone |
-| After a first fault, workflows reach the second point at different times and on different hosts | All | The majority gets the fault. That took pairs from 2.6 to 2.9 a round, and the rounds and attempts alone from 434 to 398 |
+| After a first fault, workflows reach the second point at different times and on different hosts | All | The majority gets the fault. With the rule for acks, that took pairs from 2.6 to 2.9 a round, and the sum of rounds and attempts alone from 434 to 398. Resolving deadlocks between two faults for the majority too gave 396, and no fewer processor seconds |
 
 ## Options
 

@@ -239,6 +239,14 @@ final class Participant {
                 && (injectionIndex > 0 || interpreter.listHeldGates().stream().noneMatch(Gate::isRepeat));
     }
 
+    /** Returns whether only its siblings have kept the workflow in a step for {@code leaseTime}, which settles the steps before. */
+    boolean hasOutwaitedLease(Duration leaseTime) {
+        return !hasLongApproach()
+                && !waitsBeforeSubmission()
+                && !approach.isSlow()
+                && Objects.requireNonNull(arrival).age().hasReached(leaseTime);
+    }
+
     /** Returns whether the workflow has arrived while an earlier fault still awaits its release. */
     boolean waitsUnderFault() {
         return arrival != null && interpreter.countUnreleasedFaults() > 0;

@@ -288,6 +288,7 @@ final class Rendezvous {
         rivals.releasePolls();
         dropParticipants(participant -> !participant.isParked()
                 || !participant.isUndisturbed(times.getSettleTime())
+                || participant.hasOutwaitedLease(times.getHeartbeatTime())
                 || participant.findHoldTime().orElse(Duration.ZERO).compareTo(times.getSettleTime()) > 0);
         if (hitsOneHost()) {
             findMostFrequent(participants.stream().map(Rendezvous::getSender))

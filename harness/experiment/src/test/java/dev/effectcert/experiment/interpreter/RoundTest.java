@@ -152,6 +152,18 @@ class RoundTest {
     }
 
     @Test
+    void shouldNotLandAWorkflowThatASiblingHasKeptAtItsGateForALease() {
+        FakeCell cell = startRound(CRASH_HOST, AT_ONCE, SECOND_GATE, CREATE_REQUEST);
+        cell.enterGate(0, 1);
+        cell.advanceClock(2300);
+
+        cell.sendRequest(0, "create workflow-1");
+        cell.advanceClock(0);
+
+        assertThat(listApplied(cell)).containsExactly(1);
+    }
+
+    @Test
     void shouldHitTheHostWithTheMostWorkflowsAndLetTheOthersComplete() {
         FakeCell cell = startRound(PAUSE_HOST, SUCCESSOR_AT_GATE, GATE, GATE, GATE);
         Response strayGate = cell.enterGate(0, 0);
