@@ -142,3 +142,31 @@ Seeds 700,001 to 800,000 gave no wrong failure, before or after that change to t
 - A host lease that is declared at its full length, although a claim does not renew it, contradicts `takeoverTimeout`, and its
   early takeover after a pause or partition fails. The simulated manifests subtract the heartbeat interval.
 - Not simulated: peer links, a shared outbox under `effectively-once`, connection pools, lockstep races and lost evidence.
+
+## Two disputed seeds
+
+Both were passes of a violation, in seeds 1 to 100,000. Each now gives `blocked`, and `shouldGiveNoWrongVerdictOnRareSeeds` keeps them.
+
+| Seed | History | Options | Change |
+|---|---|---|---|
+| 68675 | A restarted host reran a step after completion. The judge credited that to the outbox of its previous process, which no record connects with the workflow. The engine's links show no ids | Call it the limit for outboxes, as before; but that limit is for a process that knew the workflow | Without ids, an effect after completion needs a process that sent a dependency or got the submission |
+| 99779 | Two displaced owners both skipped a timer. The second had not been held, so the judge concluded that the engine's timers are early | Widen the oracle's window, which would loosen the test. Or never prove a repeat of an early step, which would block engines that round their timers | A host that shared the previous step with another shows nothing about timers |
+
+Neither change blocked a further correct engine on the default 10,000 seeds. Three scripted tests of a slow outbox had no record of their crashed process, and now have it send the previous step.
+
+## Slow successors
+
+A correct engine of the third blind trial failed, which no simulated history had shown: the simulator held only a step's first execution at its gate. So a successor never lived long enough to meet later noise.
+
+Holding successors was not enough. The old judge gave no wrong verdict on 15,000 such histories, since one host seldom owns a step twice. With `claimsAhead` declared too, the search rejects an early loss
+for a second reason, and the old judge failed 5 permitted repeats in 5,000 histories.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 264, 2388, 3015, 3813 | `late-renewal` offered only its earliest expiry. The search rejected that, because the owner started too long after it, and never saw the later noise that had ended the lease | The rule offers the first expiry in each later delay too |
+| 3829 | An outage aged the lease of every host, and the step passed through five hosts in 0.4 s. The outage could end only one execution | As a doubt, it can end one on each host |
+| 3040990, without the declaration | The effect of an earlier step came after an abandoned step had been lost, and was taken for that step's earliest claim | As a doubt, a step that had entered its gate is not bound by that effect |
+
+These changes turn only `fail` into `blocked`. On the default seeds they did so for 7 of 1,967 violations, all beside noise or a fault. Two bounds of `shouldDoNoWorseOnTheDefaultSeeds` moved, from 456 to 452 and from 407 to 406.
+
+The printer of histories had ignored a run's options, and showed another history than the one that was judged.

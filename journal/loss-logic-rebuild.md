@@ -57,8 +57,8 @@ The oracle objected to 5 of the old judge's histories, and objects to 2 of the n
 |---|---|---|
 | 18366, 86063 | A permitted repeat failed | Fixed |
 | 93900 | A displaced owner skipped its timer and passed. Only the harness's holds counted as displacing it, and not a slow store | Fixed |
-| 68675 | With an outbox, an effect after completion is credited to a crashed process | The documented limit for outboxes |
-| 99779 | Both executions ran before the timer was due, beside a request that waited for a whole lease. The oracle counts that wait as noise, because it dates the step from its due time | Open; the loss is real |
+| 68675 | With an outbox, an effect after completion is credited to a crashed process | [Fixed later](lease-simulator.md#two-disputed-seeds) |
+| 99779 | Both executions ran before the timer was due, beside a request that waited for a whole lease. The oracle counts that wait as noise, because it dates the step from its due time | Likewise |
 
 On the default 10,000 seeds, 186 violations beside a fault pass, down from 203 at most, and 260 correct engines are blocked, up from 256 at most. Both bounds of `LeaseSimulationTest` moved accordingly.
 
