@@ -170,3 +170,7 @@ for a second reason, and the old judge failed 5 permitted repeats in 5,000 histo
 These changes turn only `fail` into `blocked`. On the default seeds they did so for 7 of 1,967 violations, all beside noise or a fault. Two bounds of `shouldDoNoWorseOnTheDefaultSeeds` moved, from 456 to 452 and from 407 to 406.
 
 The printer of histories had ignored a run's options, and showed another history than the one that was judged.
+
+After these changes, seeds 4,000,001 to 4,100,000, and 5,000,001 to 5,050,000 with slow successors, gave no wrong `pass` or `fail`. The oracle objects to 5035816, where an `at-most-once` mutant is `blocked`:
+it abandoned a step, and a host then kept a watch open for longer than a lease while it ran the next step. That watch looks like a late grant. The next step's gate entry could bound the abandonment, but not for an engine that
+enqueues it from the body, so the doubt stays.
