@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.workload;
 
 import dev.effectcert.experiment.workflow.CallListener;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,14 +32,19 @@ final class LoadPacer implements CallListener {
     /** A delayed call costs nothing, but each return to a limit with noise costs detection power. */
     private static final double INCREASE_FACTOR_AFTER_NOISE = 1.03;
 
-    /** Faults leave doubt about further steps, and a certification needs 95% without any. */
     private static final double TARGET_NOISY_SHARE = 0.03;
+    /**
+     * Under effectively-once, a wait leaves doubt about every unsettled step of its host, which are over twice as many as
+     * the meter counts. A certification needs 95% without any.
+     */
+    private static final double EFFECTIVELY_ONCE_TARGET_NOISY_SHARE = 0.01;
     /** One stall of the whole machine says little about the load, whereas a congestion lasts for many intervals. */
     private static final double MAX_COUNTED_NOISY_SHARE = 0.25;
     /** After any noise, the limit can grow again within this divided by the target, in intervals. */
     private static final double MAX_EXCESS = 1;
 
     private final DoubleSupplier noiseMeter;
+    private final double targetNoisyShare;
     private final LongSupplier clockNs;
     private final long delayThresholdNs;
     private final int minLimit;
@@ -67,11 +73,14 @@ final class LoadPacer implements CallListener {
     LoadPacer(
             int hostCount,
             int maxWorkflowsPerHost,
+            Guarantee guarantee,
             Duration delayThreshold,
             DoubleSupplier noiseMeter,
             LongSupplier clockNs) {
         this.noiseMeter = noiseMeter;
         this.clockNs = clockNs;
+        targetNoisyShare =
+                guarantee == Guarantee.EFFECTIVELY_ONCE ? EFFECTIVELY_ONCE_TARGET_NOISY_SHARE : TARGET_NOISY_SHARE;
         delayThresholdNs = delayThreshold.toNanos();
         maxLimit = hostCount * maxWorkflowsPerHost;
         // With half of the hosts idle, the load is no longer what delays them.
@@ -130,13 +139,11 @@ final class LoadPacer implements CallListener {
     }
 
     private void adjustLimit() {
-        double excessShare = Math.min(MAX_COUNTED_NOISY_SHARE, noiseMeter.getAsDouble()) - TARGET_NOISY_SHARE;
+        double excessShare = Math.min(MAX_COUNTED_NOISY_SHARE, noiseMeter.getAsDouble()) - targetNoisyShare;
         // Until the limit has first grown, delays come from code that is still being compiled, and touch few steps.
         isWarmingUp &= limit <= initialLimit;
         accumulatedExcess = Math.clamp(
-                accumulatedExcess + excessShare,
-                -MAX_COUNTED_NOISY_SHARE,
-                isWarmingUp ? TARGET_NOISY_SHARE : MAX_EXCESS);
+                accumulatedExcess + excessShare, -MAX_COUNTED_NOISY_SHARE, isWarmingUp ? targetNoisyShare : MAX_EXCESS);
         boolean hasExcessNoise = excessShare > 0 && accumulatedExcess > 0;
         if (delayedCallCount > MAX_DELAYED_SHARE * callCount || hasExcessNoise) {
             // Otherwise the previous decrease has not yet taken effect.

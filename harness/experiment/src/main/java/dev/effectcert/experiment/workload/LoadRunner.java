@@ -65,6 +65,7 @@ public final class LoadRunner {
         LoadPacer pacer = new LoadPacer(
                 context.listOwnHosts().size(),
                 context.plan().getProfile().load().workflowsInFlightPerHost(),
+                context.plan().getManifest().guarantee(),
                 context.plan().getServiceDelayThreshold(),
                 noise::pollNoisyShare,
                 System::nanoTime);

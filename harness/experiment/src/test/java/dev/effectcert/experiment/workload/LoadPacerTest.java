@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.experiment.workflow.CallListener.Call;
+import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadPacerTest {
     private static final int HOST_COUNT = 200;
@@ -21,8 +22,7 @@ class LoadPacerTest {
     private long timeNs;
     private int inFlightCount;
     private double noisyShare;
-    private final LoadPacer pacer =
-            new LoadPacer(HOST_COUNT, 16, Duration.ofMillis(100), () -> noisyShare, () -> timeNs);
+    private LoadPacer pacer = createPacer(Guarantee.EXACTLY_ONCE);
 
     @Test
     void shouldReachTheProfileLimitOnAFastMachine() {
@@ -101,8 +101,17 @@ class LoadPacerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {0.0002, 0.001, 0.005})
-    void shouldKeepNoiseRareWhenOnlyTheClaimsAreCongested(double sharePerExcessWorkflow) {
+    @CsvSource({
+        "EXACTLY_ONCE, 0.0002, 0.035",
+        "EXACTLY_ONCE, 0.001, 0.035",
+        "EXACTLY_ONCE, 0.005, 0.035",
+        "EFFECTIVELY_ONCE, 0.0002, 0.012",
+        "EFFECTIVELY_ONCE, 0.001, 0.012",
+        "EFFECTIVELY_ONCE, 0.005, 0.012"
+    })
+    void shouldKeepNoiseRareWhenOnlyTheClaimsAreCongested(
+            Guarantee guarantee, double sharePerExcessWorkflow, double maxMeanShare) {
+        pacer = createPacer(guarantee);
         DoubleSummaryStatistics shares = new DoubleSummaryStatistics();
         IntSummaryStatistics counts = new IntSummaryStatistics();
         for (int interval = 0; interval < 500; interval++) {
@@ -113,7 +122,7 @@ class LoadPacerTest {
             endInterval(1);
         }
 
-        assertThat(shares.getAverage()).isBetween(0.001, 0.035);
+        assertThat(shares.getAverage()).isBetween(0.001, maxMeanShare);
         assertThat(counts.getAverage()).isGreaterThan(450);
     }
 
@@ -147,6 +156,10 @@ class LoadPacerTest {
 
         noisyShare = 0;
         assertThat(runIntervals(80, _ -> 1)).endsWith(MAX_IN_FLIGHT);
+    }
+
+    private LoadPacer createPacer(Guarantee guarantee) {
+        return new LoadPacer(HOST_COUNT, 16, guarantee, Duration.ofMillis(100), () -> noisyShare, () -> timeNs);
     }
 
     private void replaceWorkflows(int completionCount) {
