@@ -38,7 +38,7 @@ The limit also grew by half in each interval, while only completions can lower t
 | Old | 3,135; 3,161; 3,269 | 60, 43, 34; 51, 42, 36; 43, 35, 31 |
 | New | 3,764; 3,657; 3,489 | 99.6, 98.5, 96.7; 99.8, 98.6, 96.0; 99.1, 97.7, 94.9 |
 
-One run misses 95%. The cost for other engines was not measured.
+One run misses 95%. The cost for other engines was not measured. [The loads of real engines](engine-loads.md) has the full size, and the later target of 1%.
 
 ## Open: bursts that no load causes
 
