@@ -6,7 +6,7 @@ At full size, only 92%, 92% and 91% of db-scheduler's synthetic duplicates would
 db-scheduler and 350 s for DBOS, with a fifth of the processors idle. Nobody knew what the engines could do without the harness.
 
 **Method.** Unless a row says otherwise it is **one run** of 200 hosts and 240,000 steps with eight faults, seed 7, on 32 virtual cores that ran nothing else. Rates and processor times cover the
-part from 20% to 80% or 85% of the effects. A host runs only 1,200 steps in such a load, so its rate still rises at the end. `pg_stat_activity` was sampled four times a second, as `benchmarks/load/sample-waits` does.
+part from 20% to 80% or 85% of the effects. A host runs only 1,200 steps in such a load, so its rate still rises at the end. `pg_stat_activity` was sampled four times a second, by a script whose query `benchmarks/load/sample-waits` keeps.
 Most rows change several settings, since time on that machine was short. So few gains are known alone, and none has three runs.
 
 ## db-scheduler's bursts
@@ -80,12 +80,13 @@ This is db-scheduler's whole load with its 60 faults and 500 races, without expe
 
 | Target of noise | Load | Power | Seconds with a wait on over 20 hosts |
 |---|---|---|---|
-| 3%, before these changes, on another machine | 458 s | 92.2, 91.7, 90.5 | 58 |
+| 3%, before these changes, on another machine | 458 s | 92.2, 91.7, 90.5 | 58, as whole episodes |
 | 3% | 304 s | 96.6, 95.5, 93.1 | 13 |
 
 **The wrong guess was that the three causes were all.** The remaining bursts were no closer to faults than chance, and had the same lock waits. They came at 500 to 900 workflows in flight, where
 the pacer had gone because its target allowed them. The meter also counts too little: it caps an interval at 25%, and looks back 1.2 s, while a step settles only after `takeoverTimeout`.
 So the target is 1% under `effectively-once`. Under the other guarantees noise excuses no repeat, and it stays at 3%.
+That target has no row here. If faults alone cost 1% and the rest follows the target, the power after completion is about 97%.
 
 ## The engines' own rates
 
