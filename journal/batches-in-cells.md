@@ -27,6 +27,35 @@ The first row ran beside the same experiments with `batchSize: 1`, and beside a 
 **So single faults about meet the goal, and a whole run does not.** A quarter of the reference's certification has no key at all, which bounds its gain at 4, and half of it is pairs.
 The prototype's gain of 13 had eight points that never block each other.
 
+## A whole certification
+
+One run of the reference engine on 32 cores passed in 203 s, with 3,655 experiments. Its attempts took 14,400 s of cell time and 2,344 process starts; in 0.4.0, 3,484 attempts took about 19,900 s.
+An experiment that is staged again after a restart lands twice.
+
+| Class | Runs | Landed | Seconds | Process starts |
+|---|---|---|---|---|
+| Rounds of pairs and sequences | 413 | 1,154 | 3,158 | 541 |
+| Shared faults after a delay, alone | 183 | 183 | 1,691 | 209 |
+| Pairs that no round had landed, alone | 275 | 229 | 1,558 | 380 |
+| Schedules | 168 | 168 | 1,304 | 148 |
+| Seeded samples, and the only experiments of their key or slow point | 233 | 233 | 1,281 | 232 |
+| Scenarios | 334 | 334 | 1,244 | 339 |
+| Rounds of single faults | 144 | 864 | 1,093 | 98 |
+| Faults of a receiver connection, and store errors | 202 | 180 | 967 | 106 |
+| Other exclusive actions, bursts and long workflows | 148 | 148 | 948 | 89 |
+| Staged again, in rounds or alone | 102 | 212 | 590 | 57 |
+| Losses of power, clocks, points without an id, and single faults that no round had landed | 133 | 133 | 564 | 145 |
+
+The first guess was that small rounds of pairs cost more than they save. They do not: a pair alone takes 6.6 s and 1.45 starts, and the worst rounds, of the last two experiments
+of a batch, take 5.9 s and 1.3 starts for each that lands. Rounds of nine or more take 1.5 to 3.3 s. So no cut-off helps, and only larger keys would.
+
+| Not done | Calculated gain in cell time | Why not |
+|---|---|---|
+| Draw fewer kinds of second action for each first one, so that rounds have nine or more | 14% | A run would have fewer combinations of two actions |
+| Batch the pairs after a delay by the point of that delay | Up to 6% | Needs another draw, and those keys are small too |
+| Merge the keys of different traces | Up to 4% | Each batch would wait for the slowest trace |
+| Batch the points of a schedule that follow its gate or its creation | 3% | A schedule that misses its point must outlive the siblings' faults before it is deleted |
+
 ## What limits a round
 
 | Limit | Seen on | What was done |
