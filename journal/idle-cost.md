@@ -65,3 +65,15 @@ That gauge counts a database's shared buffers once for each process, and travers
 | C1 alone in the witnesses | It [slowed the load](run-speed.md) |
 | One reusable socket for readiness polls | Under 1% of the profile |
 | The reference engine's JVM options | They would end its comparison with earlier releases |
+
+## At full size
+
+One certification of the reference engine on 32 cores, with all of the above and with batches, had a peak of 23.4 GiB and 234 cells. Its experiments took 134 s and 2,630 processor seconds.
+
+| Process | Processor seconds | Where they go, by calculation | Change |
+|---|---|---|---|
+| Stores | 600 | 731 starts at 0.32 s are 235 s. The rest is about 15 ms a second in each cell, for the hosts' polls and heartbeats | None. Only fewer cells, fewer restarts or the engine's own JVM options lower it |
+| Coordinator | 120 | The small profile, scaled to these items and cells, gives about a third each for progress reports, the scheduler's coverage, and prefetches of evidence | An item's hash is that of its id, not of all its jobs. A run with 160 tasks or more reports twice a second, not ten times |
+
+The coordinator's changes were not measured, and can save at most 80 s. Prefetching cells less often could save up to 30 s, but would delay a provisional violation.
+The file descriptors of a cell were not reduced.

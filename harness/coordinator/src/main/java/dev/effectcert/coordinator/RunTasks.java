@@ -16,6 +16,9 @@ final class RunTasks {
     private static final String UPGRADE = "the lab was upgraded during the run";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    // A report counts all items, so a run with hundreds of tasks gets one only every few polls.
+    private static final int TASKS_PER_POLL = 32;
+    private static final int MAX_POLLS_PER_REPORT = 5;
     // A restored registry has forgotten the last numbers of an execution, so each has a range of its own.
     private static final int TASK_NUMBERS_PER_EXECUTION = 100_000;
 
@@ -93,6 +96,7 @@ final class RunTasks {
         }
         try {
             IdleTimer idleTimer = new IdleTimer(coordinator.getContext().outageTimeout());
+            int unreportedPollCount = 0;
             while (!hasEnded()) {
                 coordinator.checkLoop();
                 ScheduledRun run = store.findRun(runId).orElseThrow();
@@ -101,7 +105,10 @@ final class RunTasks {
                         POLL_INTERVAL,
                         tasks.stream().anyMatch(task -> task.state() != TaskRecord.State.JUDGED),
                         coordinator.hasBusyAgent());
-                reporter.reportTasks(run, tasks, coordinator::listStatuses, judge.followTasks(tasks));
+                if (++unreportedPollCount >= Math.min(tasks.size() / TASKS_PER_POLL, MAX_POLLS_PER_REPORT)) {
+                    unreportedPollCount = 0;
+                    reporter.reportTasks(run, tasks, coordinator::listStatuses, judge.followTasks(tasks));
+                }
                 steerRun(run, idleTimer, calls.findProblem());
                 Thread.sleep(POLL_INTERVAL);
             }

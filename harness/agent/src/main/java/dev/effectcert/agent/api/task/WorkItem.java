@@ -2,6 +2,7 @@ package dev.effectcert.agent.api.task;
 
 import dev.effectcert.experiment.scheduler.Job;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,5 +75,20 @@ public record WorkItem(
 
     public boolean isOrdinary() {
         return cellKind().equals(Job.ORDINARY_CELL_KIND);
+    }
+
+    /** The coordinator hashes every item of a run ten times a second, and a batch has hundreds of nested records. */
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof WorkItem item
+                && id.equals(item.id)
+                && machineCount == item.machineCount
+                && Objects.equals(job, item.job)
+                && Objects.equals(siblings, item.siblings);
     }
 }
