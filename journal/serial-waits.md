@@ -8,7 +8,7 @@ records and the agent's log, beside the processors' load in steps of 2 or 3 s.
 ## Result
 
 Both commits ran three times in turn on an idle 32-core machine, with the reference engine, seed 7 and a quiet floor of 5 s. All runs passed. The later commit also has the cheaper idle cells and
-the load's faster start, so **no row is the gain of one change**. It lacks the last two changes of the next table.
+the load's faster start, so **no row is the gain of one change**. It lacks the last three changes of the next table.
 
 | Run | c26e72d0 | Later | Commit |
 |---|---|---|---|
@@ -43,6 +43,21 @@ So that sample gained in its load, and hardly after it. The median run of the la
 | A slow step is a survived fault, so it started last and ended the run | It starts early, on a cell that then takes no restart | Not measured. In `quick` it was the last 5 s |
 | In two of three runs, only 7 and 9 cells had started before the load, and 3 to 5 traces began after it | Traces start beside any local load | Not measured |
 | Cells repeated their erased faults after the queue was empty: for 0, 2 and 9 s above, and for 15 s with db-scheduler | A cell with more repetitions than the mean cell has items left stops taking items | Not measured at full size |
+| A batch of brief faults ranked as short, so it started last. Its three rounds took 25 s, and the experiments that had missed ran alone after them | A batch ranks as one `recoveryDeadline` longer than its longest experiment | Not measured. Up to 9 s in the run below (calculated) |
+
+## A whole certification
+
+One run of 693d50ec, with batches and all but the last change above, passed in 203 s on 32 cores. Its 2,630 processor seconds of experiments alone need 82 s.
+
+| Seconds | Busy | What ran |
+|---|---|---|
+| 14 to 63 | 66 to 83% | The load. All traces had ended at 39 s, and 32 cells then idled |
+| 63 to 95 | 73 to 86% | The starts of 170 cells, and the longest experiments. So few had ended by then, although the processors were as busy as later |
+| 95 to 150 | 81 to 90% | About 205 cells |
+| 150 to 170 | 64 to 74% | The queue ran out. The cells began to repeat their erased faults |
+| 170 to 198 | 40% and falling to 7% | The later rounds of batches that had started at about 150 s, and then their missed experiments alone |
+
+The survived faults among those batches still start last, and ended at 187 s. Reserved cells would start them early, for about 10 s more (calculated). That was not built, for the reason in the fourth row below.
 
 ## Rejected
 

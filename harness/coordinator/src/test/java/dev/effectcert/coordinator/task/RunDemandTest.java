@@ -53,6 +53,16 @@ class RunDemandTest {
                 .containsExactly(crash, pauses);
     }
 
+    @Test
+    void shouldQueueABatchBeforeASingleExperimentOfItsLength() {
+        WorkItem crash = createItem(CRASH);
+        WorkItem crashes = createItem(CRASH, createExperiment(Precondition.SETTLED_STEP, ActionKind.CRASH_HOST));
+
+        assertThat(RunCoverage.computeCoverage(createRun(List.of(crash, crashes)), List.of())
+                        .queuedItems())
+                .containsExactly(crashes, crash);
+    }
+
     private static ScheduledRun createRun(List<WorkItem> items) {
         return new ScheduledRun(
                 "run", "red", Instant.EPOCH, items, List.of(), ScheduledRun.LoadPolicy.EXCLUSIVE, Duration.ZERO);

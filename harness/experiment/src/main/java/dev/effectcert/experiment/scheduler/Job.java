@@ -53,13 +53,22 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
      * that share a few special cells. Long jobs precede short ones, so that none runs alone at the end.
      */
     public int computePriority() {
+        return rankLength(estimateLength());
+    }
+
+    /** A batch can take several rounds, and those of its jobs that do not land then run alone, so it counts as a long job. */
+    public int computeBatchPriority() {
+        return rankLength(estimateLength() + LEASES_PER_DEADLINE);
+    }
+
+    private int rankLength(int length) {
         if (traced) {
             return TRACE_PRIORITY;
         }
         if (!getCellKind().equals(ORDINARY_CELL_KIND)) {
             return SPECIAL_CELL_PRIORITY;
         }
-        return (runsLast() && !reservesCell() ? 3 : 2) * MAX_LENGTH - Math.min(estimateLength(), MAX_LENGTH - 1);
+        return (runsLast() && !reservesCell() ? 3 : 2) * MAX_LENGTH - Math.min(length, MAX_LENGTH - 1);
     }
 
     /** Returns about how many leases the experiment lasts. */

@@ -45,7 +45,7 @@ public record WorkItem(
         boolean runsLast = awaitsTraces();
         return listJobs().stream()
                 .filter(member -> !runsLast || member.runsLast())
-                .mapToInt(Job::computePriority)
+                .mapToInt(isBatch() ? Job::computeBatchPriority : Job::computePriority)
                 .min()
                 .orElse(0);
     }
