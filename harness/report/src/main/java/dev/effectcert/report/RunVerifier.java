@@ -8,6 +8,7 @@ import dev.effectcert.protocol.UnsupportedVersionException;
 import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -88,13 +89,20 @@ public final class RunVerifier {
             throw new InvalidInputException("the signature is invalid: %s or %s was altered, or another key signed it"
                     .formatted(RunOutput.CERTIFICATE_FILE, RunOutput.SIGNATURE_FILE));
         }
-        // Earlier releases did not write this copy.
-        Path copy = directory.resolve(SignedCertificate.FILE);
-        if (Files.exists(copy) && !Arrays.equals(SignedCertificate.readVerifiedJson(copy, key), certificate)) {
-            problems.add("%s contains another certificate than %s"
-                    .formatted(SignedCertificate.FILE, RunOutput.CERTIFICATE_FILE));
+        Certificate decoded = Certificate.decodeJson(certificate);
+        if (decoded.rulesVersion() >= SignedCertificate.FIRST_RULES_VERSION
+                || Files.exists(directory.resolve(SignedCertificate.FILE))) {
+            checkSignedCopy(certificate);
         }
-        return Certificate.decodeJson(certificate);
+        return decoded;
+    }
+
+    private void checkSignedCopy(byte[] certificate) throws IOException {
+        String expected = SignedCertificate.encodePem(certificate, readFile(RunOutput.SIGNATURE_FILE));
+        if (!Arrays.equals(readFile(SignedCertificate.FILE), expected.getBytes(StandardCharsets.US_ASCII))) {
+            problems.add("%s was altered: it does not match %s and %s"
+                    .formatted(SignedCertificate.FILE, RunOutput.CERTIFICATE_FILE, RunOutput.SIGNATURE_FILE));
+        }
     }
 
     private void checkFiles(Certificate certificate) throws IOException {

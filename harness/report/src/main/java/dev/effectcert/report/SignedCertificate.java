@@ -7,6 +7,9 @@ import java.nio.file.Path;
 /** A certificate and its signature in one PEM file, which survives the changes of line endings that mail makes. */
 public final class SignedCertificate {
     public static final String FILE = "certificate.signed";
+    /** Releases with earlier rules did not write the file. */
+    static final int FIRST_RULES_VERSION = 5;
+
     private static final String CERTIFICATE_LABEL = "EFFECTCERT CERTIFICATE";
     private static final String SIGNATURE_LABEL = "EFFECTCERT SIGNATURE";
 
@@ -18,14 +21,10 @@ public final class SignedCertificate {
 
     /** Returns the certificate in {@code file} if {@code key} signed it, or throws {@link InvalidInputException}. */
     public static Certificate readVerified(Path file, VerificationKey key) throws IOException {
-        return Certificate.decodeJson(readVerifiedJson(file, key));
-    }
-
-    static byte[] readVerifiedJson(Path file, VerificationKey key) throws IOException {
         try {
             byte[] certificateJson = Pem.readBlock(file, CERTIFICATE_LABEL);
             if (key.verifySignature(certificateJson, Pem.readBlock(file, SIGNATURE_LABEL))) {
-                return certificateJson;
+                return Certificate.decodeJson(certificateJson);
             }
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException(file + " is not valid Base64: " + e.getMessage(), e);

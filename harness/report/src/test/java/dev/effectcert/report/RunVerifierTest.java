@@ -36,6 +36,7 @@ class RunVerifierTest {
                 "public-key.pem",
                 "certificate.json",
                 "certificate.sig",
+                "certificate.signed",
                 "evidence/run.json",
                 "evidence/schedule.json",
                 "evidence/seals.json",
@@ -142,7 +143,7 @@ class RunVerifierTest {
                 directory.resolve("certificate.signed"),
                 SignedCertificate.encodePem(other, SampleRun.KEY.signMessage(other)));
 
-        assertThat(listProblems()).singleElement().asString().contains("contains another certificate");
+        assertThat(listProblems()).singleElement().asString().contains("certificate.signed was altered");
     }
 
     @Test
