@@ -20,6 +20,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -191,6 +192,23 @@ class BatchJudgeTest {
                 .extracting(Finding::message)
                 .asString()
                 .startsWith("On hosts that kept running through the quiet window");
+    }
+
+    /** The messages behind a hold may be those of siblings. Without them, the hold explains no step that was claimed during it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void shouldNotCoverARepeatThatOnlyTheMessagesBehindItsHoldExplain(int blockedMessageCount) {
+        cell.addEvents(new RequestsProfiled(A, 0, List.of("held"), List.of())).advanceTime(2500);
+        startBatch(ActionKind.DELAY_MESSAGE, ActionKind.DELAY_MESSAGE);
+        reachPoints();
+        sendEffects(A, 0, 1);
+        sendEffects(B, 0);
+        Event hold = new MessageHeld(A, "held", true, false, blockedMessageCount, false, 2_500_000_000L);
+        cell.addEvents(hold, ActionRecorded.create(0, hold), ActionRecorded.create(1, hold));
+        endBatch();
+
+        assertThat(history.judgeRun().outcome())
+                .isEqualTo(blockedMessageCount == 0 ? Outcome.FAIL : Outcome.RUNNER_BLOCKED);
     }
 
     private void startBatch(ActionKind firstAction, ActionKind secondAction) {

@@ -26,6 +26,8 @@ import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
@@ -208,6 +210,30 @@ class SimulatedCounterexamplesTest {
                 .sendEffect(B, "second", 2100)
                 .completeWorkflow(2200)
                 .sendEffect(RESTARTED_A, "first", 6000)
+                .assertRepeat(expected);
+    }
+
+    /** A load moves a workflow from its planned host to a faster agent. */
+    @ParameterizedTest
+    @CsvSource({"true, EXPLAINED_REPEAT", "false, UNDETERMINED_REPEAT"})
+    void shouldCreditAFirstStepAfterCompletionOnlyToTheHostThatGotTheSubmission(
+            boolean gotSubmission, Reason expected) {
+        StepScript second = scriptStep();
+        History history = second.history;
+        PlannedWorkflow workflow = history.plan.getWorkflowOfStep(second.step);
+        Sender planned = new Sender(workflow.host(), 1);
+        Sender restarted = new Sender(workflow.host(), 2);
+        Sender other = planned.equals(B) ? C : B;
+        history.removeEvents(WorkflowSubmitted.class, event -> event.workflow() == workflow.index());
+        second.sendEffect(other, "first", 2150);
+        new StepScript(history, workflow.firstStep())
+                .addEvent(0, new WorkflowSubmitted(workflow.index(), (gotSubmission ? planned : other).host()))
+                .showOutbox()
+                .injectFault(CRASH, planned, 20, 3000)
+                .addEvent(2900, new HostStarting(restarted))
+                .sendEffect(other, "second", 2100)
+                .completeWorkflow(2200)
+                .sendEffect(restarted, "first", 6000)
                 .assertRepeat(expected);
     }
 

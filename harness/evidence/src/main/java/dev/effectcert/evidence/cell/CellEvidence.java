@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
@@ -85,10 +86,16 @@ public final class CellEvidence implements EvidenceSource {
                 List.of());
     }
 
-    /** Returns the evidence as if the faults with {@code recordIds} had been declared, but never applied. */
-    public CellEvidence withoutFaultRecords(Set<RecordId> recordIds) {
+    /**
+     * Returns the evidence as if the faults with {@code recordIds} had been declared, but never applied. No hold blocks another message in
+     * it, since that may have been a sibling's.
+     */
+    public CellEvidence withoutSiblings(Set<RecordId> recordIds) {
         List<EvidenceRecord> remaining = records.stream()
                 .filter(record -> !recordIds.contains(record.id()) || record.event() instanceof FaultDeclared)
+                .map(record -> record.event() instanceof MessageHeld hold
+                        ? new EvidenceRecord(record.id(), record.timeNs(), hold.withoutBlockedMessages())
+                        : record)
                 .toList();
         return new CellEvidence(run, runPlan, digest, cell, remaining, List.of());
     }

@@ -74,7 +74,7 @@ public sealed interface HostEvent extends Event {
 
     /**
      * An experiment reset {@code connectionCount} connections of the host to services or peers, within the {@code
-     * durationNs} before this record. Dropping a message resets one.
+     * durationNs} before this record. Dropping a message resets one, and the drops of a batch together count as one.
      */
     record ConnectionsReset(Sender sender, int connectionCount, long durationNs) implements HostEvent {}
 
@@ -110,6 +110,10 @@ public sealed interface HostEvent extends Event {
                 boolean connectionClosed,
                 long durationNs) {
             this(sender, shape, fromHost, idleTraffic, blockedMessageCount, connectionClosed, durationNs, null);
+        }
+
+        public MessageHeld withoutBlockedMessages() {
+            return new MessageHeld(sender, shape, fromHost, idleTraffic, 0, connectionClosed, durationNs, replyDelayNs);
         }
     }
 

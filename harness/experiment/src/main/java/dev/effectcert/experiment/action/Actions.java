@@ -12,6 +12,7 @@ import dev.effectcert.proxy.message.Message;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Maps each kind of action to its class. */
@@ -115,10 +116,14 @@ public final class Actions {
                 .flatMap(context -> Stream.ofNullable(context.trigger().message()))
                 .toList();
         Action action = injection.action() == ActionKind.DROP_MESSAGE
-                ? new ResetConnections(
-                        first, () -> first.cell().getInterception().dropMessages(messages))
+                ? new ResetConnections(first, () -> dropMessages(first.cell(), messages))
                 : applyAction(injection, first);
         return Collections.nCopies(contexts.size(), action);
+    }
+
+    /** Counts at most one connection, as each drop does alone. The judge takes a reset of several for a reset of all. */
+    private static CompletableFuture<Integer> dropMessages(Cell cell, List<Message> messages) {
+        return cell.getInterception().dropMessages(messages).thenApply(connectionCount -> Math.min(connectionCount, 1));
     }
 
     /** The host keeps its link to the receiver, so that it can still send an effect that it no longer owns. */

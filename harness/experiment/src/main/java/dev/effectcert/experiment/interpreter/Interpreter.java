@@ -73,6 +73,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** By step, the age of its first gate entry since the last point. */
     private final Map<Integer, Stopwatch> entryAges = new HashMap<>();
 
+    private final Map<Integer, Integer> entryCountsByHost = new HashMap<>();
     private final List<StoredEffect> earlyEffects = new ArrayList<>();
     private boolean hasStarted;
     private boolean hasEnded;
@@ -213,6 +214,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
         return injections.streamStarted().anyMatch(injection -> injection.affectsHost(host));
     }
 
+    synchronized int countGateEntries(int host) {
+        return entryCountsByHost.getOrDefault(host, 0);
+    }
+
     synchronized List<Gate> listHeldGates() {
         return workflow.listHeldGates();
     }
@@ -270,6 +275,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         }
         Gate gate = workflow.holdGate(workflow.toStepIndex(step), sender, response);
         entryAges.putIfAbsent(gate.step(), gate.age());
+        entryCountsByHost.merge(sender.host(), 1, Integer::sum);
         setup.observeGate(gate);
         injections.findParticipant().ifPresent(participant -> participant.observeGate(gate));
         recovery.observeGate(gate);

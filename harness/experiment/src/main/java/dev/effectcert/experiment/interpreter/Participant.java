@@ -7,6 +7,7 @@ import dev.effectcert.experiment.interpreter.Approach.Wave;
 import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
@@ -40,6 +41,7 @@ final class Participant {
     private @Nullable SharedAction action;
     private @Nullable Arrival arrival;
     private @Nullable Gate latestGate;
+    private int entryCountAtPoint;
     private boolean maySubmit;
     private boolean hasSentAttempt;
     private boolean hasLeftGate;
@@ -142,6 +144,7 @@ final class Participant {
 
     SharedAction parkWorkflow(ActionContext context) {
         action = new SharedAction(context);
+        entryCountAtPoint = interpreter.countGateEntries(context.getHost());
         if (!action.canWait()) {
             startHold();
         }
@@ -245,6 +248,16 @@ final class Participant {
                 && !waitsBeforeSubmission()
                 && !approach.isSlow()
                 && Objects.requireNonNull(arrival).age().hasReached(leaseTime);
+    }
+
+    /**
+     * Returns whether the host has begun a step since its message was parked, so that the fault would hit an execution which it precedes
+     * alone. A delay is in effect from the point on. Must be parked.
+     */
+    boolean hasPassedPoint() {
+        return approach.point().kind().isMessage()
+                && getInjection().action() != ActionKind.DELAY_MESSAGE
+                && interpreter.countGateEntries(getAction().getContext().getHost()) > entryCountAtPoint;
     }
 
     /** Returns whether the workflow has arrived while an earlier fault still awaits its release. */

@@ -287,6 +287,7 @@ final class Rendezvous {
         phase = Phase.APPLIED;
         rivals.releasePolls();
         dropParticipants(participant -> !participant.isParked()
+                || participant.hasPassedPoint()
                 || !participant.isUndisturbed(times.getSettleTime())
                 || participant.hasOutwaitedLease(times.getHeartbeatTime())
                 || participant.findHoldTime().orElse(Duration.ZERO).compareTo(times.getSettleTime()) > 0);

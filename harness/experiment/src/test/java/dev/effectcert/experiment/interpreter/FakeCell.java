@@ -369,7 +369,8 @@ final class FakeCell implements Cell, Interception {
     @Override
     public CompletableFuture<Integer> dropMessages(Collection<Message> messages) {
         calls.add("drop " + messages.stream().map(Message::content).toList());
-        return CompletableFuture.completedFuture(1);
+        return CompletableFuture.completedFuture(
+                (int) messages.stream().map(Message::connectionId).distinct().count());
     }
 
     @Override

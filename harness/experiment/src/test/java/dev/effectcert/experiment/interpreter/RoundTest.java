@@ -562,6 +562,36 @@ class RoundTest {
         assertThat(listApplied(cell)).containsExactly(0, 1);
     }
 
+    @Test
+    void shouldNotLandAFaultOnAHostThatHasBegunAStepSinceItsMessageWasParked() {
+        assertThat(enterGateBehindParkedReply(CRASH_HOST, 0)).containsExactly(1);
+        assertThat(enterGateBehindParkedReply(CRASH_HOST, 1)).containsExactly(0, 1);
+        assertThat(enterGateBehindParkedReply(DELAY_MESSAGE, 0)).containsExactly(0, 1);
+    }
+
+    private static List<Integer> enterGateBehindParkedReply(ActionKind action, int host) {
+        FakeCell cell = startRound(action, AT_ONCE, CREATE_REPLY, CREATE_REPLY);
+        cell.advanceClock(0);
+        cell.sendReply(0, "create workflow-0");
+        cell.enterGate(host, 0);
+        cell.sendReply(0, "create workflow-1");
+        cell.advanceClock(0);
+        return listApplied(cell);
+    }
+
+    /** The judge takes a reset of more than one connection for a reset of all. */
+    @Test
+    void shouldNotRecordSharedDropsAsAResetOfAllConnections() {
+        FakeCell cell = startRound(ActionKind.DROP_MESSAGE, AT_ONCE, CREATE_REQUEST, CREATE_REQUEST);
+        cell.advanceClock(0);
+        List.of(0, 1).forEach(index -> cell.sendRequest(0, "create workflow-" + index));
+        cell.advanceClock(0);
+
+        assertThat(cell.listEvents(ConnectionsReset.class))
+                .extracting(ConnectionsReset::connectionCount)
+                .containsOnly(1);
+    }
+
     private static FakeCell startRound(ActionKind action, Release release, Point... points) {
         return new FakeCell(
                 Stream.of(points)

@@ -2,6 +2,7 @@ package dev.effectcert.plan.experiment;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record BatchKey(List<Stage> stages, boolean hasBackground) {
     /** A longer workflow takes much longer than its siblings to reach its point. */
     private static final int MAX_STEP_COUNT = 4;
+
+    private static final Set<ActionKind> CRASHES =
+            Set.of(ActionKind.CRASH_HOST, ActionKind.CRASH_ALL_HOSTS, ActionKind.CRASH_SERVICES);
 
     /** How the action of one experiment relates to the others of its batch. */
     public enum Sharing {
@@ -111,7 +115,9 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
         Point point = injection.point();
         return switch (point.kind()) {
             case REQUEST, REPLY, PUSH -> point.filter() == Point.Filter.NAMES_WORKFLOW;
-            case GATE, EFFECT, WAIT, COMPLETION, PREVIOUS_FAULT -> true;
+            case GATE, EFFECT, WAIT, PREVIOUS_FAULT -> true;
+            // A wait for siblings would let the engine store a completion that it has only reported.
+            case COMPLETION -> !CRASHES.contains(injection.action());
             // An attempt cannot be held.
             case ATTEMPT, SUBMISSION -> !isShared(injection);
             case CLAIM, ACK, WAIT_END -> false;

@@ -67,6 +67,20 @@ class BatchKeyTest {
                 .allMatch(experiment -> BatchKey.findKey(experiment).isEmpty());
     }
 
+    @Test
+    void shouldGiveNoKeyToACrashAfterCompletion() {
+        for (ActionKind action :
+                List.of(ActionKind.CRASH_HOST, ActionKind.CRASH_ALL_HOSTS, ActionKind.CRASH_SERVICES)) {
+            Injection lateCrash = new Injection(Point.COMPLETION, action, Release.AT_ONCE);
+
+            assertThat(BatchKey.findKey(createExperiment(lateCrash))).isEmpty();
+            assertThat(BatchKey.findKey(createExperiment(CRASH, lateCrash))).isEmpty();
+        }
+        assertThat(BatchKey.findKey(createExperiment(
+                        CRASH, new Injection(Point.COMPLETION, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE))))
+                .isPresent();
+    }
+
     private static BatchKey getKey(Injection... injections) {
         return BatchKey.findKey(createExperiment(injections)).orElseThrow();
     }

@@ -53,8 +53,8 @@ public final class SiblingRule {
             }
         }
         Set<PlannedWorkflow> unexplained = new HashSet<>();
-        workflowsBySiblingFaults.forEach((siblingFaults, workflows) -> unexplained.addAll(
-                selectWorkflows(cell.withoutFaultRecords(siblingFaults), workflows, Status.MET, false)));
+        workflowsBySiblingFaults.forEach((siblingFaults, workflows) ->
+                unexplained.addAll(selectWorkflows(cell.withoutSiblings(siblingFaults), workflows, Status.MET, false)));
         // A violation has had no excuse, and so needs no further attempt.
         unexplained.removeAll(selectWorkflows(cell, unexplained, Status.UNMET, true));
         return attempts.stream()

@@ -188,7 +188,15 @@ final class ExecutorFinder {
                         .isEmpty()
                 || step.getDependencyAttempts().stream()
                         .anyMatch(attempt -> attempt.event().sender().equals(executor))
-                || (step.getStep() == workflow.firstStep() && executor.host() == workflow.host());
+                || (step.getStep() == workflow.firstStep() && hasReceivedSubmission(executor));
+    }
+
+    /** A load can move a workflow from its planned host. */
+    private boolean hasReceivedSubmission(Sender executor) {
+        return history.log()
+                .findSubmission(workflow)
+                .filter(submission -> submission.event().host() == executor.host())
+                .isPresent();
     }
 
     /** Without a gate entry the sender need not be the executor: it may have found the delivery in an outbox. */
