@@ -16,6 +16,7 @@ import dev.effectcert.plan.Profiles;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -112,6 +113,7 @@ class RemainingTimeEstimatorTest {
                 .flatMap(trace -> model.listTypicalFollowUps(trace).stream())
                 .filter(item -> !item.isBatch() && !model.getDurations().isRestaged(item))
                 .limit(300)
+                .sorted(Comparator.comparingInt(WorkItem::priority))
                 .toList());
         SplittableRandom random = new SplittableRandom(1);
         List<List<TaskRecord.Attempt>> attempts = IntStream.range(0, cellCount)
