@@ -31,7 +31,8 @@ class VariantManifestsTest {
             assertThat(manifest.timings().takeoverTimeout())
                     .isEqualTo(
                             switch (name) {
-                                case "no-takeover", "undeclared-takeover" -> null;
+                                case "no-takeover", "synced-directory", "unsynced-directory", "undeclared-takeover" ->
+                                    null;
                                 case "effectively-once-slow-store" ->
                                     StoreServer.LEASE_DURATION.minus(Heartbeats.INTERVAL);
                                 default -> StoreServer.LEASE_DURATION;
