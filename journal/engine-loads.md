@@ -6,7 +6,7 @@ At full size, only 92%, 92% and 91% of db-scheduler's synthetic duplicates would
 db-scheduler and 350 s for DBOS, with a fifth of the processors idle. Nobody knew what the engines could do without the harness.
 
 **Method.** Unless a row says otherwise it is **one run** of 200 hosts and 240,000 steps with eight faults, seed 7, on 32 virtual cores that ran nothing else. Rates and processor times cover the
-part from 20% to 80% or 85% of the effects. A host runs only 1,200 steps in such a load, so its rate still rises at the end. `pg_stat_activity` was sampled four times a second, by a script whose query `benchmarks/load/sample-waits` keeps.
+part from 20% to 80% or 85% of the effects. A host runs only 1,200 steps in such a load, so its rate still rises at the end. `pg_stat_activity` was sampled four times a second.
 Most rows change several settings, since time on that machine was short. So few gains are known alone, and none has three runs.
 
 ## db-scheduler's bursts
