@@ -72,8 +72,12 @@ final class ProgressReporter {
                 mainCounts.completedWorkflows(),
                 items.experiments());
         Phase phase = selectPhase(run, leased, mainStatuses, items);
-        if (!mainStatuses.isEmpty()) {
-            reportSkippedPhases(phase);
+        boolean hasMainWorkEnded = !run.skipsWork()
+                && !items.hasMainWork()
+                && tasks.stream().anyMatch(task -> task.hasMainWork() && task.failure() == null);
+        if (!mainStatuses.isEmpty() || hasMainWorkEnded) {
+            // The stages "experiments" and "judging" follow the phase that stands for them.
+            reportSkippedPhases(phase, hasMainWorkEnded && (phase == Phase.HEALING || leased.isEmpty()));
         }
         Duration quietRemaining = phase == Phase.QUIET ? computeRemainingQuiet(leased, statuses) : null;
         Duration remaining = run.skipsWork()
@@ -109,9 +113,9 @@ final class ProgressReporter {
     }
 
     /** A phase can end between two polls or two coordinators, and a log should still show each. */
-    private void reportSkippedPhases(Phase current) {
+    private void reportSkippedPhases(Phase current, boolean includesCurrent) {
         int currentIndex = Phase.SEQUENCE.indexOf(current);
-        for (int index = nextPhaseIndex; index < currentIndex; index++) {
+        for (int index = nextPhaseIndex; index < currentIndex + (includesCurrent ? 1 : 0); index++) {
             reportStage(Json.MAPPER.convertValue(Phase.SEQUENCE.get(index), String.class));
         }
         nextPhaseIndex = currentIndex + 1;
