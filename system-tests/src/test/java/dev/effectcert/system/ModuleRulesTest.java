@@ -36,9 +36,9 @@ class ModuleRulesTest {
             gateway,     protocol plan evidence transport witness
             proxy,       protocol plan evidence transport
             supervisor,  protocol evidence transport
-            experiment,  protocol plan evidence transport witness gateway proxy supervisor
+            experiment,  protocol plan evidence verdict.experiment transport witness gateway proxy supervisor
             agent,       protocol plan evidence transport gateway proxy supervisor experiment
-            coordinator, protocol plan evidence transport witness agent.api registry verdict report
+            coordinator, protocol plan evidence transport witness experiment.scheduler experiment.cell experiment.interpreter.state agent.api registry verdict report
             lab,         protocol plan evidence transport witness gateway supervisor experiment agent registry verdict report coordinator
             bench,       protocol plan evidence transport witness gateway supervisor experiment agent verdict
             cli,         protocol plan evidence transport witness gateway supervisor experiment agent registry verdict report coordinator lab bench

@@ -32,7 +32,13 @@ interface Submission {
 }
 interface RunProgress {
   stage: string;
-  counts: { readyHosts: number; effects: number; provenRaces: number; landedFaults: number; experiments?: ExperimentCounts };
+  counts: {
+    readyHosts: number;
+    effects: number;
+    provenRaces: number;
+    landedFaults: number;
+    experiments?: ExperimentCounts;
+  };
   provisionalViolation?: { message: string };
   outcome?: Outcome;
 }
