@@ -4,7 +4,6 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.report.text.RunCommands;
-import dev.effectcert.supervisor.Machine;
 import dev.effectcert.transport.Address;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
@@ -36,7 +35,7 @@ public interface RunFiles {
 
     /** Counts the cores of all agents, from which the first estimate of the run's duration follows. */
     default int countCores() {
-        return Machine.CURRENT.getCoreCount();
+        return Runtime.getRuntime().availableProcessors();
     }
 
     /** Called before an execution starts any task, once the registry has scheduled the run. */
