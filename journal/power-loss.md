@@ -57,6 +57,9 @@ A change of a name was at first durable at once. So the blind engine `unsynced-d
 The planted control has a sync, which would have committed the engine's names. So the loss now comes first, and the control gets a second one.
 The correct variant `no-takeover` had this defect itself: it never synced the file that makes a host resume a workflow.
 
+In one run each of only the experiments with a loss of power, the blind engine now failed, its twin `correct-local-outbox` passed 31 experiments, and the variant `synced-directory` passed 42.
+One replay each passed for the stores of Redis, PostgreSQL, SQLite and the reference engine.
+
 ## `sync` and `syncfs`
 
 The kernel passes neither call to a FUSE server without a block device. A loss of power therefore dropped writes that they had made durable, which could fail a correct engine.
