@@ -33,6 +33,8 @@ A message that a share *p* of the workflows send is required with probability *p
 | 24 | 10⁻⁷ | 0.11%, at 0.14 |
 | 48 | 10⁻¹⁴ | 0.016%, at 0.07 |
 
+A correct Python engine sent one message in every trace, and in 15% of its other workflows. Its run passed. The seven experiments at that message took 2, 2, 4, 5, 7, 10 and 10 attempts, so three had needed more than six.
+
 ## What remains
 
 No finite run tells a rare message from one that the harness fails to recognize, so the rest is a [limit](../docs/limits.md). A message that never comes again now takes eight times as many workflows to give `blocked`, also in a replay.
