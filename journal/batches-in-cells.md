@@ -86,6 +86,7 @@ Everything that follows from the timing is decided by missing: an experiment tha
 - **So does one store error.** Found by reading: it also undoes what the transaction was still to write for siblings, and its record names none of them. It runs alone.
 - **Pairs gain as much as single faults.** Those after a delay landed about 1.5 in a round of 10 s, which is slower than alone, and run alone now.
 - **No earlier fault may end while a workflow waits.** That dropped every second fault at the gate that releases the first. The rule now applies only to a wait of more than the settle time.
+- **Every workflow can wait at its last ack.** Before a timer, that started the parking time seconds before the point, so those rounds landed nothing. The run above still had this defect.
 - **A heartbeat that comes early is the point.** One such workflow started the parking time, and 17 of 19 missed.
 
 ## How a sibling can still hide a defect

@@ -120,6 +120,8 @@ final class Participant {
         if (isDropped
                 || isReleased
                 || approach.start() != Start.ACK
+                // The parking time would begin with the ack, and end long before the point.
+                || approach.isSlow()
                 || effectCount != approach.point().step()) {
             return false;
         }

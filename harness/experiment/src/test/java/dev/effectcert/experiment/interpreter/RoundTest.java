@@ -164,6 +164,22 @@ class RoundTest {
     }
 
     @Test
+    void shouldAwaitAPointThatComesLongAfterItsAck() {
+        Experiment experiment = createExperiment(new Injection(FINISH_REQUEST, CRASH_HOST, AT_ONCE));
+        FakeCell cell = new FakeCell(
+                List.of(experiment, experiment), point -> new Approach(point, Start.ACK, 1, /* isSlow= */ true));
+        List.of(0, 2).forEach(step -> cell.enterGate(0, step));
+        cell.advanceClock(0);
+        List.of(0, 2).forEach(step -> cell.storeEffect(0, step));
+        cell.advanceClock(4000);
+
+        cell.sendRequest(0, "finish workflow-0 workflow-1");
+        cell.advanceClock(0);
+
+        assertThat(listApplied(cell)).containsExactly(0, 1);
+    }
+
+    @Test
     void shouldHitTheHostWithTheMostWorkflowsAndLetTheOthersComplete() {
         FakeCell cell = startRound(PAUSE_HOST, SUCCESSOR_AT_GATE, GATE, GATE, GATE);
         Response strayGate = cell.enterGate(0, 0);
