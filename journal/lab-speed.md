@@ -24,3 +24,12 @@ So 3.1 cores are fixed, and an effect costs 1 ms. The pacing leaves about a fift
 
 The last row is near what was measured, so that machine bounded the run, and the idle hosts were a consequence. PostgreSQL alone needs 1,720 processor seconds and its polling, or 245 s on 8 cores that do nothing else.
 So 400 s needs a larger machine for the services, which the scheduler prefers if its `maxHosts` is the highest. 600 s needs the fixed cost to fall by 0.8 cores. [Sharing packets](tunnel-multiplexing.md#packets-at-a-moderate-rate) aims at that.
+
+## A whole run
+
+On cd5a53d7, with batches and shared packets, DBOS passed with seed 2 and a quiet floor of 10 s in a harness time of **1,094 s**. Its detection power was 100%, 99.9% and 99.0%.
+The agent that had lost the least time in a short trial got the services. That did not last: during the load, the hypervisor took 33% of it, and 6 to 31% of the four machines with hosts.
+
+The load took 976 s at 2,045 effects a second, which is near the table's last row. The experiments ended before it. PostgreSQL used 1,988 processor seconds, and the agent beside it 1,006.
+So the run shows that the shared queue gives a true verdict on uneven machines. It does not show whether 600 s can be met on quiet ones, and it is slower than the earlier run, whose agents lost 5%.
+The comparison with a slowed agent was not run, since the machines' own variation would have hidden it.
