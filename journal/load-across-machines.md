@@ -59,3 +59,8 @@ The load took 1.14 times as long. That is optimistic, since the shared cores bou
 
 **The whole run took 1.48 times as long, which misses the target of 1.3.** The stages that cannot move took nine times as long, not four, for a reason that was not found. They were 8% of this run.
 In a certification of DBOS they are about 107 s of 700, but largely waits, so only a run on eight machines can decide the target. Moving a group's hosts before they start would be the next step.
+
+With a relay that added 4 ms before the services, the same load made up to 2,950 effects a second, and 90% of it took 48 s. So a round trip does not hold the pacing at its minimum, which counts only the excess over the fastest request.
+
+A smaller load of `replicated` had its two members on the services' agent. The crash and the partition of the standby, the failover and the last crash of the services landed there, and the pause of the standby was skipped as
+`target-unavailable`. The run ended `runner_blocked` for four repeats during noise of the lab, whose one-core agents had stalled in the first 16 s. So no replicated engine has passed in this layout yet.
