@@ -106,3 +106,6 @@ The warnings "channel not registered to an event loop" were connections that arr
 | `correct-sentinel-checkpoints` | `runner_blocked` | 214 s | 32 | Two, the longer of 2.9 s |
 
 That stall came when ten cells restarted their six members within seconds. It ended several leases, and so left those repeats undetermined.
+
+**The cost.** The release check then gave `blocked` for BullMQ 6.7.16, which had failed. Its second execution follows a long poll, which the rule takes for a grant that may have been late. By reading, only the rejected
+earliest expiry had hidden that doubt. Offering later expiries only for recorded delays, and not for long polls, would restore the conviction. That is a stricter judge, so it needs the simulator's slow successors first.
