@@ -107,5 +107,5 @@ The warnings "channel not registered to an event loop" were connections that arr
 
 That stall came when ten cells restarted their six members within seconds. It ended several leases, and so left those repeats undetermined.
 
-**The cost.** The release check then gave `blocked` for BullMQ 6.7.16, which had failed. Its second execution follows a long poll, which the rule takes for a grant that may have been late. By reading, only the rejected
-earliest expiry had hidden that doubt. Offering later expiries only for recorded delays, and not for long polls, would restore the conviction. That is a stricter judge, so it needs the simulator's slow successors first.
+**A possible cost.** The release check then gave `blocked` for BullMQ 6.7.16 in 3 of 3 replays, where it had failed. Its second execution follows a long poll, which this rule takes for a grant that may have been late.
+The first guess was that only the newly offered expiries make that doubt. But with those limited to recorded delays, the stored evidence was still `blocked`, so that change was dropped. The cause is not known.
