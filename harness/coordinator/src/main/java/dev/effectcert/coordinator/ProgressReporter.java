@@ -75,6 +75,10 @@ final class ProgressReporter {
         boolean hasMainWorkEnded = !run.skipsWork()
                 && !items.hasMainWork()
                 && tasks.stream().anyMatch(task -> task.hasMainWork() && task.failure() == null);
+        if (hasMainWorkEnded && mainStatuses.isEmpty() && nextPhaseIndex == 0) {
+            // A resumed run must not appear to repeat the work of a task that has sealed.
+            nextPhaseIndex = Phase.SEQUENCE.indexOf(Phase.HEALING);
+        }
         if (!mainStatuses.isEmpty() || hasMainWorkEnded) {
             // The stages "experiments" and "judging" follow the phase that stands for them.
             reportSkippedPhases(phase, hasMainWorkEnded && (phase == Phase.HEALING || leased.isEmpty()));

@@ -36,7 +36,7 @@ class ProgressReporterTest {
     /** The quiet window can pass, and the tasks seal, before a new coordinator first polls them. */
     @ParameterizedTest
     @CsvSource({"DRAINING, quiet", "FENCING, quiet judging"})
-    void shouldReportEachPhaseThatEndedBeforeItsFirstPollOnce(
+    void shouldReportOnlyTheLastPhasesOfMainWorkThatEndedBeforeItsFirstPoll(
             TaskRecord.State state, String expectedLastStages, @TempDir Path directory) throws IOException {
         RunDescription description = new RunDescription(
                 "run",
@@ -69,8 +69,7 @@ class ProgressReporterTest {
                 plan, () -> new RunModel(description, plan, 4), progress -> stages.add(progress.stage()));
 
         reporter.reportTasks(run, List.of(task), _ -> List.of(), Optional.empty());
-        assertThat(String.join(" ", stages))
-                .isEqualTo("services hosts controls races scenarios load healing " + expectedLastStages);
+        assertThat(String.join(" ", stages)).isEqualTo("healing " + expectedLastStages);
 
         String currentStage = stages.getLast();
         stages.clear();
