@@ -101,3 +101,16 @@ waits for cells shows the stage `starting`. At this profile's 4,000 effects, the
 
 The medians of the p99 differ by 7%, but the runs scatter by far more, so this does not establish the 20%. The idle coordinator used 0.037 cores; the registry listed the 2,000 runs but not the linked streams, so that is a lower bound.
 **A restart is the real cost:** each witness had 1.6 million files, and needed four minutes.
+
+## With batches
+
+Single runs on 32 cores, on dcf836ac unless stated. The certifications had a quiet floor of 5 s.
+
+| Run | Outcome | Load, from and to, s | Experiments end, s | Harness time | Processor seconds |
+|---|---|---|---|---|---|
+| DBOS, `certification` | `pass`, power 99.95%, 99.7% and 98.7% | 65 to 320 | 544 | 564 s | 14,823 |
+| db-scheduler, `certification` | Stopped at 870 s, with 5,841 of 6,096 experiments | 30 to 363 | | | 20,648 |
+| db-scheduler, `thorough`, seed 11 | `pass`, power 99.7%, 96.7% and 93.8% | 14 to 26 | 375 | 424 s | 7,711 |
+| The same, seed 12, on a2060efd | Stopped at 604 s, in its reporting | 13 to 27 | 373 | | 7,723 |
+
+Two times are unexplained. The quiet stage of the last two runs took 77 and 224 s, for a window of 30 s. And the two finished commands took 44 and 95 s longer than their verdicts' total time.
