@@ -2,7 +2,7 @@
 @import dev.effectcert.report.html.HtmlReport
 @import dev.effectcert.report.text.Formats
 @import dev.effectcert.report.text.VerdictText
-@import dev.effectcert.verdict.experiment.ExperimentResult.Grade
+@import dev.effectcert.verdict.result.ExperimentResult.Grade
 @import java.util.List
 @import java.util.Optional
 @param HtmlReport report

@@ -2,7 +2,6 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
@@ -13,6 +12,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
@@ -20,7 +20,7 @@ import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.verdict.experiment.ExperimentJudge;
-import dev.effectcert.verdict.experiment.ExperimentResult;
+import dev.effectcert.verdict.result.ExperimentResult;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;

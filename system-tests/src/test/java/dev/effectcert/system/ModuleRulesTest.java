@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -38,7 +39,7 @@ class ModuleRulesTest {
             supervisor,  protocol evidence transport
             experiment,  protocol plan evidence verdict.experiment transport witness gateway proxy supervisor
             agent,       protocol plan evidence transport gateway proxy supervisor experiment
-            coordinator, protocol plan evidence transport witness experiment.scheduler experiment.cell experiment.interpreter.state agent.api registry verdict report
+            coordinator, protocol plan evidence transport witness experiment.scheduler agent.api registry verdict report
             lab,         protocol plan evidence transport witness gateway supervisor experiment agent registry verdict report coordinator
             bench,       protocol plan evidence transport witness gateway supervisor experiment agent verdict
             cli,         protocol plan evidence transport witness gateway supervisor experiment agent registry verdict report coordinator lab bench
@@ -54,6 +55,11 @@ class ModuleRulesTest {
                 .onlyDependOnClassesThat(resideInAnyPackage(toPackages(module + " " + allowedModules))
                         .or(resideOutsideOfPackage("dev.effectcert..")))
                 .check(CLASSES);
+    }
+
+    @Test
+    void shouldHaveNoPackageCycles() {
+        slices().matching("dev.effectcert.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.effectcert.system;
 import static dev.effectcert.system.Browser.MARKUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
@@ -16,6 +15,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.Sender;

@@ -2,9 +2,9 @@ package dev.effectcert.bench;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import java.util.BitSet;
 import java.util.EnumMap;

@@ -76,7 +76,7 @@ public final class AgentServer implements AutoCloseable {
         server = new JsonServer(vertx, credentials, address);
         CellCapacity capacity = new CellCapacity(
                 Objects.requireNonNullElse(
-                        limits.maxCellCount(), CellCapacity.chooseMaxCellCount(Machine.CURRENT.getCoreCount())),
+                        limits.maxCellCount(), AgentCapacity.chooseMaxCellCount(Machine.CURRENT.getCoreCount())),
                 Machine.CURRENT,
                 dataDirectory.toFile()::getUsableSpace);
         services = new AgentServices(

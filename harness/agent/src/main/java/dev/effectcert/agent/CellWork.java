@@ -3,7 +3,7 @@ package dev.effectcert.agent;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkItems;
 import dev.effectcert.agent.api.task.WorkReport;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;

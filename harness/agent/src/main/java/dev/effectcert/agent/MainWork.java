@@ -1,10 +1,10 @@
 package dev.effectcert.agent;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.experiment.fault.FaultLog;

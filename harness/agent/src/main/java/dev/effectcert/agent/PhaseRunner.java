@@ -1,8 +1,8 @@
 package dev.effectcert.agent;
 
-import dev.effectcert.agent.api.Progress;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.HeldRequestsExcluded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;

@@ -1,16 +1,16 @@
 package dev.effectcert.agent;
 
-import dev.effectcert.agent.api.Progress.Failure;
 import dev.effectcert.agent.api.RunAssignment;
+import dev.effectcert.agent.api.task.Progress.Failure;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskOrder;
 import dev.effectcert.agent.api.task.TaskStatus;
 import dev.effectcert.agent.api.task.TaskStatus.Stage;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;

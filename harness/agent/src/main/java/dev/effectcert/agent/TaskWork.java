@@ -1,6 +1,6 @@
 package dev.effectcert.agent;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.experiment.run.Host;

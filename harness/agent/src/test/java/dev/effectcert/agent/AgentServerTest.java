@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.agent.api.TaskClient;
 import dev.effectcert.agent.api.TaskEndpoints.Position;
 import dev.effectcert.agent.api.TaskEndpoints.SyncResult;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.SyncRequest;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;

@@ -1,5 +1,7 @@
 package dev.effectcert.cli;
 
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.PlanOptions;
 import dev.effectcert.cli.daemon.LabNodes;
 import dev.effectcert.cli.daemon.NodeProcesses;
 import dev.effectcert.cli.local.LabSize;

@@ -1,5 +1,7 @@
 package dev.effectcert.cli;
 
+import dev.effectcert.cli.common.EngineLocator;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.cli.local.SharedNetwork;
 import dev.effectcert.cli.terminal.EstimateText;
 import dev.effectcert.cli.terminal.TerminalText;

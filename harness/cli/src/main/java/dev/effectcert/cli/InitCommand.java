@@ -1,5 +1,7 @@
 package dev.effectcert.cli;
 
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.Installation;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.FieldChecks;
 import dev.effectcert.protocol.manifest.BuiltInService;

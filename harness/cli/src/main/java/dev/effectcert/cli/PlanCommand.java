@@ -1,6 +1,8 @@
 package dev.effectcert.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.PlanOptions;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.Json;
 import java.io.IOException;
@@ -18,7 +20,7 @@ final class PlanCommand implements Callable<Integer> {
         Plan plan = options.createPlan();
         ObjectNode document = Json.MAPPER
                 .createObjectNode()
-                .put("seed", options.seed)
+                .put("seed", options.getSeed())
                 .put("buildDigest", options.computeBuildDigest(plan.getManifest()))
                 .put("scheduleDigest", plan.computeScheduleDigest())
                 .put("certifying", plan.isCertifying());

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.cli.offline.DefectCollector;
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.report.EvidenceExport;

@@ -1,9 +1,9 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.agent.api.Progress;
 import dev.effectcert.agent.api.TaskClient;
 import dev.effectcert.agent.api.TaskEndpoints;
 import dev.effectcert.agent.api.task.AgentCapacity;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.SyncReply;
 import dev.effectcert.agent.api.task.SyncRequest;
 import dev.effectcert.agent.api.task.TaskId;

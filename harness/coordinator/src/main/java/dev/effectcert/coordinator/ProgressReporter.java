@@ -1,6 +1,6 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.TaskStatus;
 import dev.effectcert.coordinator.estimate.RemainingTimeEstimator;
 import dev.effectcert.coordinator.estimate.RemainingTimeEstimator.RunState;
@@ -8,7 +8,7 @@ import dev.effectcert.coordinator.estimate.RunModel;
 import dev.effectcert.coordinator.task.ItemCounts;
 import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.coordinator.task.TaskRecord;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.Json;

@@ -1,7 +1,7 @@
 package dev.effectcert.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;

@@ -1,6 +1,6 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import java.time.Duration;

@@ -8,7 +8,7 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Judge;
+import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.provisional.ProvisionalJudge;
 import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.witness.WitnessClient;

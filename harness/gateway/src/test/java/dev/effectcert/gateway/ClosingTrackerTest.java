@@ -2,13 +2,13 @@ package dev.effectcert.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;

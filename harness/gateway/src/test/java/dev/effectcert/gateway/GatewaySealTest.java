@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.Phase;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
+import dev.effectcert.evidence.event.Phase;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.SealConfirmed;

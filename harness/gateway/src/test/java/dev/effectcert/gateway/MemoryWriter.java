@@ -1,9 +1,9 @@
 package dev.effectcert.gateway;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.witness.writer.EvidenceWriter;
 import io.vertx.core.Context;
 import java.util.Deque;

@@ -1,6 +1,6 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 
 /** The destination of a proxied connection. */
 public sealed interface LinkTarget {

@@ -1,7 +1,7 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.plan.Link;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.Link;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.framing.Framer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;

@@ -1,6 +1,6 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 

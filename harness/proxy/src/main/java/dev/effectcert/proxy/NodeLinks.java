@@ -1,8 +1,8 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.plan.Link;
-import dev.effectcert.plan.NodeId;
-import dev.effectcert.plan.Topology;
+import dev.effectcert.plan.topology.Link;
+import dev.effectcert.plan.topology.NodeId;
+import dev.effectcert.plan.topology.Topology;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.proxy.framing.Framer;

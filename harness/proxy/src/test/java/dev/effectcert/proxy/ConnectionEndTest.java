@@ -16,7 +16,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.framing.DetectingFramer;
 import dev.effectcert.proxy.monitor.LinkMonitor;
 import io.netty.buffer.ByteBuf;

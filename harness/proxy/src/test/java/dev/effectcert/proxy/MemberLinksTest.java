@@ -2,8 +2,8 @@ package dev.effectcert.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.plan.Link;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.Link;
+import dev.effectcert.plan.topology.NodeId;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;

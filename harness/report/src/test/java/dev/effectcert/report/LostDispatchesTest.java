@@ -3,13 +3,13 @@ package dev.effectcert.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.report.text.LostDispatches;
 import dev.effectcert.report.text.StepEvent;

@@ -1,13 +1,13 @@
 package dev.effectcert.report;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.Phase;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.Phase;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
@@ -19,8 +19,8 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.protocol.manifest.Timings;
 import dev.effectcert.report.text.RunCommands;
-import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.judge.Judge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

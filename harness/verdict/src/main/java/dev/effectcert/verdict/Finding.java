@@ -1,6 +1,6 @@
 package dev.effectcert.verdict;
 
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.task.JudgedTask;
 import java.util.List;
 import java.util.Optional;

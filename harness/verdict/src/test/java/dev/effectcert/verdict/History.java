@@ -1,7 +1,6 @@
 package dev.effectcert.verdict;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.CellEvent.InCell;
@@ -9,6 +8,7 @@ import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
@@ -21,6 +21,7 @@ import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.judge.Judge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

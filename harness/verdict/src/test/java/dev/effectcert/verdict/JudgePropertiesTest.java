@@ -14,6 +14,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.InvalidRequest;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.judge.Judge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -32,6 +32,7 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.result.ResultTable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

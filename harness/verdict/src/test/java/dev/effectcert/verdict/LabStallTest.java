@@ -6,8 +6,8 @@ import static dev.effectcert.verdict.Requirement.BOUNDED_REDELIVERY;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;

@@ -6,9 +6,9 @@ import static dev.effectcert.verdict.TaskScript.startSingle;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.WorkIds;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;

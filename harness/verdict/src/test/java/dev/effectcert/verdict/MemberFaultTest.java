@@ -13,7 +13,7 @@ import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;

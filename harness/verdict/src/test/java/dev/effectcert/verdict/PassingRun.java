@@ -4,7 +4,6 @@ import static dev.effectcert.verdict.History.QUIET_MS;
 import static dev.effectcert.verdict.History.SEAL_MS;
 import static dev.effectcert.verdict.History.SETUP_MS;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
@@ -15,6 +14,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;

@@ -23,6 +23,7 @@ import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.task.JudgedTask;
 import java.util.List;
 import java.util.Optional;

@@ -31,7 +31,7 @@ import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;

@@ -9,6 +9,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.task.JudgedTask;
 import dev.effectcert.verdict.timeline.CellTraits;
 import java.util.ArrayList;

@@ -7,12 +7,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.task.JudgedTask;
 import java.util.List;
 import java.util.Optional;

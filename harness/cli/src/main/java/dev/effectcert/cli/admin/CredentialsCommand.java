@@ -1,6 +1,6 @@
 package dev.effectcert.cli.admin;
 
-import dev.effectcert.cli.ExitCodes;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.credentials.CredentialGenerator;
 import java.io.IOException;

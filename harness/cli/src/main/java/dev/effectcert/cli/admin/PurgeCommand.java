@@ -1,8 +1,8 @@
 package dev.effectcert.cli.admin;
 
-import dev.effectcert.cli.EnvironmentException;
-import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.client.ClientCommand;
+import dev.effectcert.cli.common.EnvironmentException;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.evidence.bundle.Bundle;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.admin;
 
-import dev.effectcert.cli.ExitCodes;
 import dev.effectcert.cli.client.ClientCommand;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.client.LabClient;

@@ -1,8 +1,8 @@
 package dev.effectcert.cli.admin;
 
-import dev.effectcert.cli.ExitCodes;
-import dev.effectcert.cli.OutputDirectories;
 import dev.effectcert.cli.client.ClientCommand;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.OutputDirectories;
 import dev.effectcert.cli.daemon.NodeProcesses;
 import dev.effectcert.evidence.stream.FileSync;
 import dev.effectcert.lab.api.ClientConfig;

@@ -1,14 +1,14 @@
 package dev.effectcert.cli.bench;
 
 import dev.effectcert.bench.BenchmarkException;
-import dev.effectcert.cli.ExitCodes;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.report.text.RunCommands;
-import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.judge.Judge;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.effectcert.cli.bench;
 import dev.effectcert.bench.LoadSpec;
 import dev.effectcert.bench.ReplicaFault;
 import dev.effectcert.bench.Workload;
-import dev.effectcert.cli.EngineLocator;
+import dev.effectcert.cli.common.EngineLocator;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.config.FieldChecks;

@@ -2,9 +2,9 @@ package dev.effectcert.cli.bench;
 
 import dev.effectcert.bench.BenchmarkException;
 import dev.effectcert.bench.LoadPhaseRate;
-import dev.effectcert.cli.EngineLocator;
-import dev.effectcert.cli.ExitCodes;
-import dev.effectcert.cli.PlanOptions;
+import dev.effectcert.cli.common.EngineLocator;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.PlanOptions;
 import dev.effectcert.cli.local.LabSize;
 import dev.effectcert.cli.local.LocalRun;
 import dev.effectcert.cli.terminal.ProgressPrinter;

@@ -5,7 +5,7 @@ import dev.effectcert.bench.LoadSpec;
 import dev.effectcert.bench.ReplicaFault;
 import dev.effectcert.bench.WitnessBenchmark;
 import dev.effectcert.bench.Workload;
-import dev.effectcert.cli.ExitCodes;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.cli.local.LabSize;
 import dev.effectcert.cli.local.LocalLab;
 import dev.effectcert.lab.config.LabConfig;

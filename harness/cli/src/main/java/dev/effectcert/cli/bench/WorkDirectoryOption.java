@@ -1,6 +1,6 @@
 package dev.effectcert.cli.bench;
 
-import dev.effectcert.cli.OutputDirectories;
+import dev.effectcert.cli.common.OutputDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

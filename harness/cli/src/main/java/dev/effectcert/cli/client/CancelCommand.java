@@ -1,6 +1,6 @@
 package dev.effectcert.cli.client;
 
-import dev.effectcert.cli.ExitCodes;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.lab.client.LabClient;
 import java.io.IOException;
 import picocli.CommandLine.Command;

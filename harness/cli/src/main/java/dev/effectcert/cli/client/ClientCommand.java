@@ -1,6 +1,6 @@
 package dev.effectcert.cli.client;
 
-import dev.effectcert.cli.EnvironmentException;
+import dev.effectcert.cli.common.EnvironmentException;
 import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.protocol.InvalidInputException;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.client;
 
-import dev.effectcert.cli.ExitCodes;
-import dev.effectcert.cli.OutputDirectories;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.OutputDirectories;
 import dev.effectcert.cli.terminal.RunSummary;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunExecution;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.client;
 
-import dev.effectcert.cli.EnvironmentException;
-import dev.effectcert.cli.ExitCodes;
+import dev.effectcert.cli.common.EnvironmentException;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.lab.api.BuildHistory;
 import dev.effectcert.lab.api.LabStatus;
 import dev.effectcert.lab.api.RunQuery;

@@ -1,9 +1,9 @@
 package dev.effectcert.cli.client;
 
-import dev.effectcert.cli.EngineLocator;
-import dev.effectcert.cli.ExitCodes;
-import dev.effectcert.cli.OutputDirectories;
-import dev.effectcert.cli.ProfileOption;
+import dev.effectcert.cli.common.EngineLocator;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.OutputDirectories;
+import dev.effectcert.cli.common.ProfileOption;
 import dev.effectcert.cli.terminal.EstimateText;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;

@@ -7,7 +7,7 @@ import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
-import dev.effectcert.verdict.experiment.ExperimentResult;
+import dev.effectcert.verdict.result.ExperimentResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.daemon;
 
-import dev.effectcert.cli.ExitCodes;
-import dev.effectcert.cli.Installation;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.Installation;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.daemon.AgentDaemon;
 import dev.effectcert.lab.daemon.CoordinatorDaemon;

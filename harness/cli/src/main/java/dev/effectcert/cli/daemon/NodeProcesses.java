@@ -1,7 +1,7 @@
 package dev.effectcert.cli.daemon;
 
-import dev.effectcert.cli.EnvironmentException;
-import dev.effectcert.cli.Installation;
+import dev.effectcert.cli.common.EnvironmentException;
+import dev.effectcert.cli.common.Installation;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.protocol.config.Durations;

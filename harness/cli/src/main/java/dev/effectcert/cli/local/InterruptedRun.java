@@ -1,7 +1,7 @@
 package dev.effectcert.cli.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.effectcert.cli.OutputDirectories;
+import dev.effectcert.cli.common.OutputDirectories;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.stream.FileSync;
 import dev.effectcert.protocol.InvalidInputException;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.local;
 
+import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.coordinator.RunSizes;
-import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.protocol.config.FieldChecks;
 import java.time.Duration;
@@ -49,6 +49,6 @@ public record LabSize(int shardCount, int agentCount, int laneCount, boolean isS
     /** Under a long lease a cell works for a smaller share of its time. The agent still measures its processors and memory. */
     private static int chooseMaxCellCount(Plan plan, int coreCount) {
         int factor = Math.clamp(plan.getOverrunTime().dividedBy(BUSY_CELL_OVERRUN_TIME), 1, MAX_CELL_FACTOR);
-        return Math.min(MAX_CELLS, factor * CellCapacity.chooseMaxCellCount(coreCount));
+        return Math.min(MAX_CELLS, factor * AgentCapacity.chooseMaxCellCount(coreCount));
     }
 }

@@ -1,11 +1,11 @@
 package dev.effectcert.cli.local;
 
-import dev.effectcert.cli.EngineLocator;
-import dev.effectcert.cli.EnvironmentException;
-import dev.effectcert.cli.Installation;
-import dev.effectcert.cli.OutputDirectories;
-import dev.effectcert.cli.PlanOptions;
-import dev.effectcert.cli.ShutdownSignal;
+import dev.effectcert.cli.common.EngineLocator;
+import dev.effectcert.cli.common.EnvironmentException;
+import dev.effectcert.cli.common.Installation;
+import dev.effectcert.cli.common.OutputDirectories;
+import dev.effectcert.cli.common.PlanOptions;
+import dev.effectcert.cli.common.ShutdownSignal;
 import dev.effectcert.cli.daemon.LabNodes;
 import dev.effectcert.cli.daemon.NodeProcesses;
 import dev.effectcert.cli.terminal.ProgressPrinter;

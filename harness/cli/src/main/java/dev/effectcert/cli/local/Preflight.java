@@ -1,7 +1,7 @@
 package dev.effectcert.cli.local;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.effectcert.cli.EnvironmentException;
+import dev.effectcert.cli.common.EnvironmentException;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.plan.Profile;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.local;
 
-import dev.effectcert.cli.OutputDirectories;
-import dev.effectcert.cli.PlanOptions;
+import dev.effectcert.cli.common.OutputDirectories;
+import dev.effectcert.cli.common.PlanOptions;
 import dev.effectcert.cli.terminal.ProgressPrinter;
 import dev.effectcert.cli.terminal.RunSummary;
 import dev.effectcert.cli.terminal.TerminalText;

@@ -1,6 +1,6 @@
 package dev.effectcert.cli.local;
 
-import dev.effectcert.cli.EnvironmentException;
+import dev.effectcert.cli.common.EnvironmentException;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.supervisor.namespace.NodeNamespaces;

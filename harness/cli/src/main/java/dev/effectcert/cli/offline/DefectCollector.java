@@ -1,6 +1,6 @@
 package dev.effectcert.cli.offline;
 
-import dev.effectcert.cli.ExitCodes;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.offline;
 
-import dev.effectcert.cli.ExitCodes;
-import dev.effectcert.cli.Installation;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.Installation;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.UnsupportedVersionException;

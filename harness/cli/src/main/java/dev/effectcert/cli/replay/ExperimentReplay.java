@@ -1,7 +1,7 @@
 package dev.effectcert.cli.replay;
 
-import dev.effectcert.cli.EngineLocator;
-import dev.effectcert.cli.PlanOptions;
+import dev.effectcert.cli.common.EngineLocator;
+import dev.effectcert.cli.common.PlanOptions;
 import dev.effectcert.cli.local.LabSize;
 import dev.effectcert.cli.local.LocalRun;
 import dev.effectcert.coordinator.RunIds;

@@ -1,8 +1,8 @@
 package dev.effectcert.cli.replay;
 
-import dev.effectcert.cli.EngineLocator;
-import dev.effectcert.cli.ExitCodes;
-import dev.effectcert.cli.OutputDirectories;
+import dev.effectcert.cli.common.EngineLocator;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.OutputDirectories;
 import dev.effectcert.cli.local.LocalRun;
 import dev.effectcert.cli.offline.StoredRun;
 import dev.effectcert.cli.terminal.TerminalText;
@@ -18,7 +18,7 @@ import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
-import dev.effectcert.verdict.experiment.ExperimentResult;
+import dev.effectcert.verdict.result.ExperimentResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.effectcert.cli.replay;
 
-import dev.effectcert.cli.ExitCodes;
+import dev.effectcert.cli.common.ExitCodes;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.bundle.Bundle;

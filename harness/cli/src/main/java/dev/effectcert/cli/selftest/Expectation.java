@@ -1,6 +1,6 @@
 package dev.effectcert.cli.selftest;
 
-import dev.effectcert.cli.EngineLocator;
+import dev.effectcert.cli.common.EngineLocator;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;

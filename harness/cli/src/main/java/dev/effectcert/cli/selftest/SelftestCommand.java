@@ -1,8 +1,8 @@
 package dev.effectcert.cli.selftest;
 
-import dev.effectcert.cli.ExitCodes;
-import dev.effectcert.cli.Installation;
-import dev.effectcert.cli.OutputDirectories;
+import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.common.Installation;
+import dev.effectcert.cli.common.OutputDirectories;
 import dev.effectcert.coordinator.RunIds;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.CellKind;

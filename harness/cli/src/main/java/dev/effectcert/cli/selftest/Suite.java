@@ -1,6 +1,6 @@
 package dev.effectcert.cli.selftest;
 
-import dev.effectcert.cli.EngineLocator;
+import dev.effectcert.cli.common.EngineLocator;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Scenario;

@@ -1,7 +1,7 @@
 package dev.effectcert.cli.selftest;
 
-import dev.effectcert.cli.OutputDirectories;
-import dev.effectcert.cli.PlanOptions;
+import dev.effectcert.cli.common.OutputDirectories;
+import dev.effectcert.cli.common.PlanOptions;
 import dev.effectcert.cli.local.LabSize;
 import dev.effectcert.cli.local.LocalCoordinator;
 import dev.effectcert.cli.local.LocalLab;

@@ -1,6 +1,6 @@
 package dev.effectcert.cli.terminal;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.verdict.Finding;
 import java.io.IOException;

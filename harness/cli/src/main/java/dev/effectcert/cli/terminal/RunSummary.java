@@ -1,6 +1,6 @@
 package dev.effectcert.cli.terminal;
 
-import dev.effectcert.cli.OutputDirectories;
+import dev.effectcert.cli.common.OutputDirectories;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.protocol.Json;

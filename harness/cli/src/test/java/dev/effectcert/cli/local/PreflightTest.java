@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.effectcert.cli.EnvironmentException;
+import dev.effectcert.cli.common.EnvironmentException;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import java.io.ByteArrayOutputStream;

@@ -1,8 +1,8 @@
 package dev.effectcert.coordinator.estimate;
 
 import dev.effectcert.agent.api.task.WorkItem;
-import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;

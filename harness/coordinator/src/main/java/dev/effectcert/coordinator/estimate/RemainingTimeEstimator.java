@@ -2,7 +2,7 @@ package dev.effectcert.coordinator.estimate;
 
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.coordinator.task.TaskRecord;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

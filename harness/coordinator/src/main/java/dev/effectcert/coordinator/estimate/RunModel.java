@@ -2,10 +2,10 @@ package dev.effectcert.coordinator.estimate;
 
 import static dev.effectcert.coordinator.estimate.PlannedDurations.toSeconds;
 
+import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkItems;
 import dev.effectcert.evidence.RunDescription;
-import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
@@ -123,7 +123,7 @@ public final class RunModel {
         return Math.clamp(
                 Math.round(coreCount * USABLE_CORE_SHARE / coresPerCell),
                 1,
-                CellCapacity.chooseMaxCellCount(coreCount));
+                AgentCapacity.chooseMaxCellCount(coreCount));
     }
 
     /** Returns the time until the controls have ended, and cells may start. */

@@ -1,6 +1,6 @@
 package dev.effectcert.coordinator.task;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.experiment.scheduler.Job;
 import java.util.HashSet;

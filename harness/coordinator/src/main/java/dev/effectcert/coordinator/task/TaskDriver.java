@@ -1,11 +1,11 @@
 package dev.effectcert.coordinator.task;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.TaskOrder;
 import dev.effectcert.agent.api.task.TaskStatus;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.protocol.config.Durations;
 import java.time.Duration;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package dev.effectcert.coordinator.task;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.SyncReply;
 import dev.effectcert.agent.api.task.SyncRequest;
 import dev.effectcert.agent.api.task.TaskId;

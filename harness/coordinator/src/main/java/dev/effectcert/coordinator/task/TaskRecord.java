@@ -1,6 +1,6 @@
 package dev.effectcert.coordinator.task;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;

@@ -2,7 +2,7 @@ package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

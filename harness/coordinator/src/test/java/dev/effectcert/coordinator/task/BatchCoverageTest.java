@@ -2,7 +2,7 @@ package dev.effectcert.coordinator.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.agent.api.Progress;
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;

@@ -6,7 +6,7 @@ import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;

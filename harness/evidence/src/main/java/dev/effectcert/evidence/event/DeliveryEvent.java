@@ -1,6 +1,5 @@
 package dev.effectcert.evidence.event;
 
-import dev.effectcert.evidence.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to deliver an effect, and what became of their acks. */

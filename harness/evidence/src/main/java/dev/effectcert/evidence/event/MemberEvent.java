@@ -1,6 +1,6 @@
 package dev.effectcert.evidence.event;
 
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 
 /** What the proxy saw of the members of the services. A deployment with only one member has no such record. */
 public sealed interface MemberEvent extends Event {

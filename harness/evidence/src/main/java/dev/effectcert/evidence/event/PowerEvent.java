@@ -1,6 +1,6 @@
 package dev.effectcert.evidence.event;
 
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 
 /** The simulated disks of a cell. These records excuse nothing: a loss of power is judged as the crash that it accompanies. */
 public sealed interface PowerEvent extends Event {

@@ -1,6 +1,6 @@
 package dev.effectcert.evidence.event;
 
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import java.util.List;
 import java.util.Map;
 

@@ -1,7 +1,5 @@
 package dev.effectcert.evidence.event;
 
-import dev.effectcert.evidence.Phase;
-
 /** An agent's own progress, clock and health. */
 public sealed interface RunEvent extends Event {
 

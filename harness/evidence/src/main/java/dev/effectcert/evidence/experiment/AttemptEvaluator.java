@@ -1,7 +1,6 @@
 package dev.effectcert.evidence.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
@@ -27,6 +26,7 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
 import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.WorkflowEvent;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;

@@ -1,6 +1,6 @@
 package dev.effectcert.evidence.experiment;
 
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.Experiment;
 import java.util.List;

@@ -1,7 +1,6 @@
 package dev.effectcert.evidence.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.Event;
@@ -18,6 +17,7 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.StoreErrorEvent.RejectionsEnded;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;

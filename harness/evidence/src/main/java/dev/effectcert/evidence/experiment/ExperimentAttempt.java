@@ -1,10 +1,10 @@
 package dev.effectcert.evidence.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.plan.experiment.Experiment;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package dev.effectcert.evidence.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordFilter;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.stream.Batch;
 import dev.effectcert.evidence.stream.BatchSink;

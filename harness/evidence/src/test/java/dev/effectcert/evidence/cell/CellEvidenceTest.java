@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
-import dev.effectcert.evidence.Phase;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.CellEvent.CellStarted;
@@ -15,6 +13,8 @@ import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.Phase;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.Sender;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RecordFilter;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.CellEvent;
 import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent;

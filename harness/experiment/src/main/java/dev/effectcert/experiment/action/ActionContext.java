@@ -1,14 +1,14 @@
 package dev.effectcert.experiment.action;
 
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.CellFault;
-import dev.effectcert.experiment.cell.HostFault;
+import dev.effectcert.experiment.cell.api.Cell;
+import dev.effectcert.experiment.cell.api.CellFault;
+import dev.effectcert.experiment.cell.api.HostFault;
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
-import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.experiment.Point;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.effectcert.experiment.action;
 
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.CellWorkflow;
-import dev.effectcert.experiment.cell.HostFault;
+import dev.effectcert.experiment.cell.api.Cell;
+import dev.effectcert.experiment.cell.api.CellWorkflow;
+import dev.effectcert.experiment.cell.api.HostFault;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.experiment.ActionKind;

@@ -1,6 +1,6 @@
 package dev.effectcert.experiment.action;
 
-import dev.effectcert.experiment.cell.SyncHold;
+import dev.effectcert.experiment.cell.api.SyncHold;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import org.jspecify.annotations.Nullable;
 

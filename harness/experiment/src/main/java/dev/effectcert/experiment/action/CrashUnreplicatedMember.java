@@ -2,7 +2,7 @@ package dev.effectcert.experiment.action;
 
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

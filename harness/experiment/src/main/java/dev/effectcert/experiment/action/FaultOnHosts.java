@@ -1,8 +1,8 @@
 package dev.effectcert.experiment.action;
 
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.HostFault;
+import dev.effectcert.experiment.cell.api.Cell;
+import dev.effectcert.experiment.cell.api.HostFault;
 import dev.effectcert.plan.Fault;
 import java.util.List;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package dev.effectcert.experiment.action;
 
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.CellFault;
+import dev.effectcert.experiment.cell.api.Cell;
+import dev.effectcert.experiment.cell.api.CellFault;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.topology.NodeId;
 import java.util.Objects;
 import java.util.function.Supplier;
 

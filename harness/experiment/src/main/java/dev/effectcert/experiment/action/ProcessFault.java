@@ -2,7 +2,7 @@ package dev.effectcert.experiment.action;
 
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.experiment.cell.CellFault;
+import dev.effectcert.experiment.cell.api.CellFault;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

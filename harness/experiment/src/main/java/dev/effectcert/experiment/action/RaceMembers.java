@@ -1,10 +1,10 @@
 package dev.effectcert.experiment.action;
 
 import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.experiment.cell.api.Cell;
+import dev.effectcert.experiment.cell.api.CellWorkflow;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.proxy.MemberLockstep;
 import java.time.Duration;

@@ -18,9 +18,6 @@ public final class CellCapacity {
     /** What the lightest engines need for three hosts and a service. */
     public static final long MIN_BYTES_PER_CELL = 256 << 20;
 
-    // Cells mostly wait for leases to expire.
-    private static final int DEFAULT_CELLS_PER_CORE = 8;
-    private static final int DEFAULT_MAX_CELLS = 256;
     // On a small machine their starts alone would keep the mean load too high to add these.
     private static final int MIN_SCENARIO_CELLS = 6;
     // A starting cell keeps about one core busy for each of its processes.
@@ -157,10 +154,6 @@ public final class CellCapacity {
         loadMeter = machine.createLoadMeter();
         backoff = new StallBackoff(machine.getCoreCount(), System::nanoTime);
         slowdownMeter = machine.createSlowdownMeter();
-    }
-
-    public static int chooseMaxCellCount(int coreCount) {
-        return Math.min(DEFAULT_CELLS_PER_CORE * coreCount, DEFAULT_MAX_CELLS);
     }
 
     public int getMaxCellCount() {

@@ -1,6 +1,9 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.cell.api.CellListener;
+import dev.effectcert.experiment.cell.api.CellWorkflow;
+import dev.effectcert.experiment.cell.api.WorkflowSpec;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.PlannedWorkflow;

@@ -7,6 +7,7 @@ import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.cell.api.CellListener;
 import dev.effectcert.experiment.race.DispatchTable;
 import dev.effectcert.gateway.GatewayHooks;
 import dev.effectcert.gateway.PendingResponse;

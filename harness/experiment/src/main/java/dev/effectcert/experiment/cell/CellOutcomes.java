@@ -1,9 +1,9 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.evidence.experiment.HostSurvival;

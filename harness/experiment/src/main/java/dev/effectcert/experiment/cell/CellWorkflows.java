@@ -9,6 +9,8 @@ import dev.effectcert.evidence.event.WorkflowEvent.TimerDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
+import dev.effectcert.experiment.cell.api.CellWorkflow;
+import dev.effectcert.experiment.cell.api.WorkflowSpec;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.workflow.TickSchedules;
 import dev.effectcert.experiment.workflow.WorkflowFactory;

@@ -1,8 +1,8 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.experiment.run.Members;
-import dev.effectcert.plan.Link;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.Link;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;

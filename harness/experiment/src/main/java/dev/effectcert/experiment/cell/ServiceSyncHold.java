@@ -2,6 +2,7 @@ package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.PowerEvent.SyncsHeld;
+import dev.effectcert.experiment.cell.api.SyncHold;
 import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.TaskScope;

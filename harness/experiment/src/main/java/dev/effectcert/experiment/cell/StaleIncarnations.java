@@ -14,7 +14,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

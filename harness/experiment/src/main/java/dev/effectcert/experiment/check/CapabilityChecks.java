@@ -5,6 +5,7 @@ import static dev.effectcert.experiment.check.ContractViolationException.require
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.experiment.workflow.TickSchedules;
+import dev.effectcert.plan.TickPeriods;
 import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Signal;
 import dev.effectcert.protocol.Step;
@@ -104,11 +105,11 @@ record CapabilityChecks(Manifest manifest, CheckDriver driver, CheckHooks hooks)
     private void checkSchedule() {
         Timings timings = manifest.timings();
         TestWorkflow ticks = driver.createWorkflow(
-                TickSchedules.chooseTickCount(timings),
+                TickPeriods.chooseTickCount(timings),
                 (_, token) -> new Step(token, CheckDriver.PAYLOAD, List.of(), false),
                 false);
         RecurringSchedule schedule = TickSchedules.createSchedule(
-                ticks.definition(), TickSchedules.choosePeriod(timings), /* timeZone= */ null, Instant.now());
+                ticks.definition(), TickPeriods.choosePeriod(timings), /* timeZone= */ null, Instant.now());
         for (int host : CheckDeployment.HOSTS) {
             driver.sendRequest(
                     host,

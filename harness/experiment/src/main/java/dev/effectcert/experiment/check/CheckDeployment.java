@@ -13,7 +13,7 @@ import dev.effectcert.gateway.HttpGateway;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
-import dev.effectcert.plan.Topology;
+import dev.effectcert.plan.topology.Topology;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.supervisor.engine.HostClient;

@@ -1,8 +1,8 @@
 package dev.effectcert.experiment.check;
 
-import dev.effectcert.plan.Link;
-import dev.effectcert.plan.NodeId;
-import dev.effectcert.plan.Topology;
+import dev.effectcert.plan.topology.Link;
+import dev.effectcert.plan.topology.NodeId;
+import dev.effectcert.plan.topology.Topology;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

@@ -5,7 +5,7 @@ import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Members;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.TaskScope;
 import java.util.List;

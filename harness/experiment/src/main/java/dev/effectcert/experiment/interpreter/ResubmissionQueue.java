@@ -1,6 +1,6 @@
 package dev.effectcert.experiment.interpreter;
 
-import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.experiment.cell.api.CellWorkflow;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;

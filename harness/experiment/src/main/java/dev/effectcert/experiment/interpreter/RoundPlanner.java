@@ -2,11 +2,11 @@ package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
-import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.cell.api.Cell;
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
-import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.trace.IdleTraffic;
+import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.BatchKey;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;

@@ -2,8 +2,8 @@ package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.experiment.interpreter.state.Gate;
-import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;

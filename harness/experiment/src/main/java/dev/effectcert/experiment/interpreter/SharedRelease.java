@@ -1,8 +1,8 @@
 package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.Recorder;
-import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
+import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.Recorder;
-import dev.effectcert.experiment.interpreter.state.HoldTimes;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.experiment.interpreter.state.TestedSchedule;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
+import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.WaitKind;
 import java.time.Duration;

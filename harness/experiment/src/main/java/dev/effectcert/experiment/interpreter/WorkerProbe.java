@@ -1,8 +1,8 @@
 package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.CellListener;
+import dev.effectcert.experiment.cell.api.Cell;
+import dev.effectcert.experiment.cell.api.CellListener;
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.gateway.PendingResponse;
 import java.time.Duration;

@@ -10,7 +10,7 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.monitor.HostMonitor;
 import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.gateway.GatewayListener;
-import dev.effectcert.plan.Topology;
+import dev.effectcert.plan.topology.Topology;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.HostSpec;
 import dev.effectcert.protocol.secret.ManifestSecrets;

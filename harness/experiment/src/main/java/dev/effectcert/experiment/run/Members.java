@@ -1,7 +1,7 @@
 package dev.effectcert.experiment.run;
 
 import dev.effectcert.evidence.Recorder;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.MemberLinks;
 import dev.effectcert.proxy.monitor.MemberMonitor;

@@ -1,6 +1,6 @@
 package dev.effectcert.experiment.workload;
 
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.effectcert.experiment.workload;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
@@ -10,6 +9,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.experiment.cell.api.CellListener;
 import dev.effectcert.experiment.race.FakeResponse;
 import dev.effectcert.gateway.PendingResponse;
 import java.util.ArrayList;

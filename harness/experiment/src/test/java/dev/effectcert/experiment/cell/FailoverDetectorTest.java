@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.experiment.run.Members;
-import dev.effectcert.plan.Link;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.Link;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.MemberLinks;
 import dev.effectcert.proxy.monitor.MemberMonitor;
 import dev.effectcert.proxy.monitor.WorkflowIds;

@@ -12,7 +12,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.experiment.cell.HostFault;
+import dev.effectcert.experiment.cell.api.HostFault;
 import dev.effectcert.experiment.interpreter.FakeCell.Response;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.experiment.ActionKind;

@@ -2,7 +2,7 @@ package dev.effectcert.experiment.interpreter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.experiment.cell.HostFault;
+import dev.effectcert.experiment.cell.api.HostFault;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;

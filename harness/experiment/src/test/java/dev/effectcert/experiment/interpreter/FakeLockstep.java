@@ -1,6 +1,6 @@
 package dev.effectcert.experiment.interpreter;
 
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.MemberLockstep;
 import java.util.ArrayList;
 import java.util.HashSet;

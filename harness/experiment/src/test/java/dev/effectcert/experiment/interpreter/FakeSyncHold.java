@@ -1,6 +1,6 @@
 package dev.effectcert.experiment.interpreter;
 
-import dev.effectcert.experiment.cell.SyncHold;
+import dev.effectcert.experiment.cell.api.SyncHold;
 
 final class FakeSyncHold implements SyncHold {
     boolean hasHeldSync;

@@ -2,7 +2,7 @@ package dev.effectcert.experiment.interpreter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.experiment.interpreter.state.HoldTimes;
+import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Guarantee;

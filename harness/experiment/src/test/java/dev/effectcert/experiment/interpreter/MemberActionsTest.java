@@ -3,11 +3,11 @@ package dev.effectcert.experiment.interpreter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.topology.NodeId;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,7 +2,7 @@ package dev.effectcert.experiment.interpreter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.experiment.cell.CellWorkflow;
+import dev.effectcert.experiment.cell.api.CellWorkflow;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

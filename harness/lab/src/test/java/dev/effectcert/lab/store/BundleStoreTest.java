@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.stream.Batch;

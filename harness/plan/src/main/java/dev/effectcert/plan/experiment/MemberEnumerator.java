@@ -16,8 +16,8 @@ import static dev.effectcert.plan.experiment.Release.PAST_TIMEOUTS;
 import static dev.effectcert.plan.experiment.Release.RECOVERY_DEADLINE;
 import static dev.effectcert.plan.experiment.WorkflowShape.TWO_STEPS;
 
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.List;
 import java.util.stream.Stream;

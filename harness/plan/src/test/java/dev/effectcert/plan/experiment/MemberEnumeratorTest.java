@@ -3,9 +3,9 @@ package dev.effectcert.plan.experiment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;

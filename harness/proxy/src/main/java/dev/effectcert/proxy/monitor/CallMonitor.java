@@ -4,7 +4,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.PushEvent.CallsInterrupted;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.ConnectionEnd;
 import dev.effectcert.proxy.ConnectionEnd.Cause;
 import dev.effectcert.proxy.ConnectionObserver;

@@ -1,7 +1,7 @@
 package dev.effectcert.proxy.monitor;
 
 import dev.effectcert.evidence.event.StoreErrorEvent.ErrorReply;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.framing.Request;
 import dev.effectcert.proxy.framing.TransientError;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,7 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.StoreErrorEvent.ErrorReply;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestFailed;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.ConnectionObserver;
 import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.LinkObserver;

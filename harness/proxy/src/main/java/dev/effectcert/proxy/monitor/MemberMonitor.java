@@ -2,8 +2,8 @@ package dev.effectcert.proxy.monitor;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
-import dev.effectcert.plan.Link;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.Link;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.ConnectionObserver;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.LinkFixture;
 import dev.effectcert.proxy.LinkKind;
 import dev.effectcert.proxy.framing.DetectingFramer;

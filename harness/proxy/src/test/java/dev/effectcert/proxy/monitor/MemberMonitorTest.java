@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
-import dev.effectcert.plan.Link;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.Link;
+import dev.effectcert.plan.topology.NodeId;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package dev.effectcert.report.html;
 
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.report.text.FindingHistory;
 import dev.effectcert.report.text.LostDispatches;
 import dev.effectcert.report.text.StepEvent;

@@ -1,6 +1,6 @@
 package dev.effectcert.report.html;
 
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.report.html.RunTimeline.Bucket;
 import dev.effectcert.report.html.RunTimeline.Period;
 import dev.effectcert.report.text.Formats;

@@ -1,11 +1,11 @@
 package dev.effectcert.report.html;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.report.text.StepEvent;
 import java.util.ArrayList;
 import java.util.HashMap;

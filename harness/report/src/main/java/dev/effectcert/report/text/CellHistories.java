@@ -1,7 +1,6 @@
 package dev.effectcert.report.text;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent;
@@ -20,6 +19,7 @@ import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.evidence.event.PowerEvent;
 import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RetiredEvent.ConnectionClosed;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.StoreErrorEvent;

@@ -2,8 +2,8 @@ package dev.effectcert.report.text;
 
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
-import dev.effectcert.verdict.experiment.ExperimentResult;
-import dev.effectcert.verdict.experiment.ExperimentResult.Grade;
+import dev.effectcert.verdict.result.ExperimentResult;
+import dev.effectcert.verdict.result.ExperimentResult.Grade;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

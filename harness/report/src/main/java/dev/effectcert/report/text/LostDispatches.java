@@ -1,10 +1,10 @@
 package dev.effectcert.report.text;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.RecordId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -4,9 +4,9 @@ import dev.effectcert.evidence.event.PowerEvent;
 import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
 import dev.effectcert.evidence.event.PowerEvent.PowerLost;
 import dev.effectcert.evidence.event.PowerEvent.SyncsHeld;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.Topology;
+import dev.effectcert.plan.topology.NodeId;
+import dev.effectcert.plan.topology.Topology;
 import dev.effectcert.report.text.StepEvent.Kind;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import dev.effectcert.evidence.event.PushEvent;
 import dev.effectcert.evidence.event.PushEvent.CallsInterrupted;
 import dev.effectcert.evidence.event.PushEvent.HostCalled;
 import dev.effectcert.evidence.event.PushEvent.MembersOverlapped;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.report.text.StepEvent.Kind;
 
 /** Describes what the proxy saw of a server that selects the hosts of the steps. */

@@ -1,7 +1,7 @@
 package dev.effectcert.report.text;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.verdict.history.StepHistory;
 import java.util.List;
 

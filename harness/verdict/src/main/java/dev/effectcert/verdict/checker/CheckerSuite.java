@@ -15,7 +15,6 @@ import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
-import dev.effectcert.verdict.experiment.JudgedCells;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.history.StepRecords;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Timings;
 import dev.effectcert.verdict.Finding;

@@ -1,6 +1,6 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;

@@ -1,7 +1,6 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
@@ -9,6 +8,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Finding;

@@ -1,6 +1,5 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
@@ -10,6 +9,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Fault;

@@ -1,6 +1,6 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowTimedOut;
 import dev.effectcert.plan.PlannedWorkflow;

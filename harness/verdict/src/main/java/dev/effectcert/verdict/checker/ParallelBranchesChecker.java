@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;

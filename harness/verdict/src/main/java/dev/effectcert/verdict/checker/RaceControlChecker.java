@@ -1,7 +1,7 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Race;

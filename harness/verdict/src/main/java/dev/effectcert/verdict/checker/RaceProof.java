@@ -1,11 +1,11 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.BarrierReleased;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimReported;
 import dev.effectcert.evidence.event.ClaimEvent.LockstepRound;
 import dev.effectcert.evidence.event.ClaimEvent.RacerState;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Race;
 import dev.effectcert.verdict.Reason;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.Phase;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.Phase;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;

@@ -3,7 +3,6 @@ package dev.effectcert.verdict.checker;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Coverage;
-import dev.effectcert.verdict.experiment.JudgedCells;
 import dev.effectcert.verdict.history.RunHistory;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,7 +2,6 @@ package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
 import dev.effectcert.verdict.history.RunHistory;
@@ -31,7 +30,7 @@ public final class ViolationFinder {
         RepeatClassifier repeats = new RepeatClassifier(history);
         StableIdentityChecker identities = new StableIdentityChecker(new EffectCounter(history));
         List<Finding> findings = new ArrayList<>();
-        new StepReader(source, history, IntStream.of(steps), Judge.BATCH_RECORD_LIMIT)
+        new StepReader(source, history, IntStream.of(steps), StepReader.BATCH_RECORD_LIMIT)
                 .readSteps(steps.length, Function.identity(), step -> {
                     Optional<Finding> repeat = repeats.classifyStep(step);
                     repeat.ifPresent(findings::add);

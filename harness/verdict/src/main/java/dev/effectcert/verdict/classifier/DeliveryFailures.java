@@ -1,10 +1,10 @@
 package dev.effectcert.verdict.classifier;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Reason;

@@ -1,7 +1,7 @@
 package dev.effectcert.verdict.classifier;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.classifier;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;

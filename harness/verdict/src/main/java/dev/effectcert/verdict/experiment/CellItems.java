@@ -12,6 +12,8 @@ import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.ItemResult;
 import dev.effectcert.verdict.Status;
+import dev.effectcert.verdict.checker.JudgedCells;
+import dev.effectcert.verdict.result.ExperimentResult;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

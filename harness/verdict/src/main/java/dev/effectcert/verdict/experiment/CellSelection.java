@@ -3,6 +3,7 @@ package dev.effectcert.verdict.experiment;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.checker.JudgedCells;
 import dev.effectcert.verdict.result.Retention;
 import java.util.Collections;
 import java.util.List;

@@ -10,6 +10,7 @@ import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.verdict.Coverage.ClockFault;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.result.ExperimentResult;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.effectcert.verdict.experiment;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.Event;
@@ -9,6 +8,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.ProfileStrength;
@@ -21,6 +21,7 @@ import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.result.ExperimentResult;
 import dev.effectcert.verdict.text.Messages;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -9,6 +9,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.verdict.result.ExperimentResult;
 import java.util.Collection;
 import java.util.List;
 

@@ -10,6 +10,8 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.checker.CellChecker;
+import dev.effectcert.verdict.checker.JudgedCells;
+import dev.effectcert.verdict.result.ExperimentResult;
 import dev.effectcert.verdict.timeline.AgentActivity;
 import java.util.ArrayList;
 import java.util.Comparator;

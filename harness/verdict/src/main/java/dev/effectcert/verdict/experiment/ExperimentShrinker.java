@@ -3,6 +3,8 @@ package dev.effectcert.verdict.experiment;
 import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.checker.JudgedCells;
+import dev.effectcert.verdict.result.ExperimentResult;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;

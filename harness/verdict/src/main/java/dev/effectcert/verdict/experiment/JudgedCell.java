@@ -1,7 +1,6 @@
 package dev.effectcert.verdict.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
@@ -9,6 +8,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -20,6 +20,7 @@ import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.checker.CellChecker;
+import dev.effectcert.verdict.checker.JudgedCells;
 import dev.effectcert.verdict.result.ResultTable;
 import dev.effectcert.verdict.result.Retention;
 import dev.effectcert.verdict.text.Messages;

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.result.ExperimentResult;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.Collection;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.experiment;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.experiment.BatchPosition;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;

@@ -2,6 +2,7 @@ package dev.effectcert.verdict.experiment;
 
 import dev.effectcert.evidence.experiment.HostSurvival;
 import dev.effectcert.plan.experiment.SurvivedFaults;
+import dev.effectcert.verdict.result.ExperimentResult;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.effectcert.verdict.facts;
 import static dev.effectcert.verdict.facts.Certainty.POSSIBLE;
 import static dev.effectcert.verdict.facts.Certainty.PROVEN;
 
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.text.Messages;
 import dev.effectcert.verdict.timeline.Recorded;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.facts;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.HostEvent.StatusDelayed;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.facts.Fact.Kind;

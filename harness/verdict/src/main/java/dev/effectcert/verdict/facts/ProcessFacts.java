@@ -1,7 +1,6 @@
 package dev.effectcert.verdict.facts;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
 import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
@@ -18,16 +17,17 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.Topology;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.topology.NodeId;
+import dev.effectcert.plan.topology.Topology;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.Recorded;

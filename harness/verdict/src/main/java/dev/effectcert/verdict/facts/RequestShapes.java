@@ -1,7 +1,7 @@
 package dev.effectcert.verdict.facts;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
 import dev.effectcert.evidence.event.Sender;

@@ -1,9 +1,9 @@
 package dev.effectcert.verdict.facts;
 
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.verdict.timeline.TimeRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

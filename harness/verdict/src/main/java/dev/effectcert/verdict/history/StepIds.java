@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.history;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.ClaimEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.verdict.history.StepTable.IdKind;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.ArrayList;

@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
  * common pool loads the next one, and analyzes the current one ahead of the judging thread, which owns this reader.
  */
 public final class StepReader {
+    /** About 100 MB of records with ids of ordinary length. */
+    public static final int BATCH_RECORD_LIMIT = 250_000;
+
     private static final int STEPS_PER_CHUNK = 1 << 13;
 
     private final RunHistory history;

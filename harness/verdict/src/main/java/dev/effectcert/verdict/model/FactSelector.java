@@ -1,11 +1,11 @@
 package dev.effectcert.verdict.model;
 
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.verdict.facts.Certainty;
 import dev.effectcert.verdict.facts.ConnectionFacts;

@@ -1,6 +1,6 @@
 package dev.effectcert.verdict.model;
 
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.verdict.facts.Certainty;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.model;
 
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.NodeId;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.facts.ServingMembers;

@@ -1,13 +1,13 @@
 package dev.effectcert.verdict.provisional;
 
 import dev.effectcert.evidence.EvidenceSource;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.checker.ViolationFinder;
 import dev.effectcert.verdict.history.RunHistory;

@@ -2,11 +2,11 @@ package dev.effectcert.verdict.provisional;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.verdict.timeline.Recorded;

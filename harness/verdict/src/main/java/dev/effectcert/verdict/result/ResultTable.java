@@ -1,7 +1,7 @@
 package dev.effectcert.verdict.result;
 
-import dev.effectcert.evidence.Phase;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;

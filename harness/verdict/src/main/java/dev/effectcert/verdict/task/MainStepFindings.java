@@ -11,7 +11,7 @@ import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.checker.CheckerSuite;
-import dev.effectcert.verdict.experiment.JudgedCells.RowFinding;
+import dev.effectcert.verdict.checker.JudgedCells.RowFinding;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.result.Retention;

@@ -1,8 +1,8 @@
 package dev.effectcert.verdict.timeline;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RecordId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.verdict.FencedEvidence;
-import dev.effectcert.verdict.Judge;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Status;
+import dev.effectcert.verdict.judge.Judge;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;

@@ -7,7 +7,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
-import dev.effectcert.plan.NodeId;
+import dev.effectcert.plan.topology.NodeId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;

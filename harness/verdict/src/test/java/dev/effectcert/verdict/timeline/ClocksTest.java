@@ -2,7 +2,7 @@ package dev.effectcert.verdict.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,10 +3,10 @@ package dev.effectcert.witness.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.witness.rpc.StreamKey;
 import dev.effectcert.witness.writer.QuorumWriter;

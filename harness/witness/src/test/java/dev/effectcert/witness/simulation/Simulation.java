@@ -3,8 +3,8 @@ package dev.effectcert.witness.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.event.RecordId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package dev.effectcert.witness.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.EvidenceRecord;
-import dev.effectcert.evidence.RecordId;
+import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.witness.rpc.BatchAppender;
 import dev.effectcert.witness.rpc.Vote;

@@ -10,6 +10,10 @@ package dev.effectcert.agent.api.task;
  */
 public record AgentCapacity(
         int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount, int slotCountBesideLoad) {
+    // Cells mostly wait for leases to expire.
+    private static final int DEFAULT_CELLS_PER_CORE = 8;
+    private static final int DEFAULT_MAX_CELLS = 256;
+
     public AgentCapacity(int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount) {
         this(slotCount, maxTaskCount, maxHostCount, maxMainTaskCount, 0);
     }
@@ -17,6 +21,10 @@ public record AgentCapacity(
     /** Creates the capacity of an agent that takes one main task, of any size. */
     public AgentCapacity(int slotCount, int maxTaskCount) {
         this(slotCount, maxTaskCount, Integer.MAX_VALUE, 1);
+    }
+
+    public static int chooseMaxCellCount(int coreCount) {
+        return Math.min(DEFAULT_CELLS_PER_CORE * coreCount, DEFAULT_MAX_CELLS);
     }
 
     public AgentCapacity withMaxHostCount(int count) {

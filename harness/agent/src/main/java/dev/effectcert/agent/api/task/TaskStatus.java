@@ -1,6 +1,5 @@
 package dev.effectcert.agent.api.task;
 
-import dev.effectcert.agent.api.Progress;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -6,7 +6,7 @@ import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.agent.task.TaskDeployment;
 import dev.effectcert.coordinator.task.WorkResult;
-import dev.effectcert.evidence.Phase;
+import dev.effectcert.evidence.event.Phase;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.effectcert.experiment.interpreter.state;
 
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.CellWorkflow;
-import dev.effectcert.experiment.cell.WorkflowSpec;
+import dev.effectcert.experiment.cell.api.Cell;
+import dev.effectcert.experiment.cell.api.CellWorkflow;
+import dev.effectcert.experiment.cell.api.WorkflowSpec;
 import dev.effectcert.gateway.PendingResponse;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ActionRecorded;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.cell.api.Cell;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;

@@ -1,6 +1,6 @@
 package dev.effectcert.experiment.interpreter.state;
 
-import dev.effectcert.experiment.cell.Cell;
+import dev.effectcert.experiment.cell.api.Cell;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;

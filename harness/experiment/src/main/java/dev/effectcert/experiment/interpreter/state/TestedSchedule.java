@@ -1,9 +1,10 @@
 package dev.effectcert.experiment.interpreter.state;
 
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.workflow.TickSchedules;
+import dev.effectcert.experiment.cell.api.Cell;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.HoldTimes;
+import dev.effectcert.plan.TickPeriods;
 import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import java.time.Duration;
@@ -41,7 +42,7 @@ public final class TestedSchedule extends TestedWorkflow {
         super(
                 cell,
                 times,
-                WorkflowShape.createSchedule(TickSchedules.chooseTickCount(times.getTimings()), timeZone),
+                WorkflowShape.createSchedule(TickPeriods.chooseTickCount(times.getTimings()), timeZone),
                 /* awaitsDispatch= */ false);
         this.cell = cell;
         period = times.getWaitTime(WaitKind.TICK);

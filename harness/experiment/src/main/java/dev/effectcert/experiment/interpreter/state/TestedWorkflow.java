@@ -1,10 +1,11 @@
 package dev.effectcert.experiment.interpreter.state;
 
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.experiment.cell.Cell;
-import dev.effectcert.experiment.cell.CellWorkflow;
-import dev.effectcert.experiment.cell.WorkflowSpec;
+import dev.effectcert.experiment.cell.api.Cell;
+import dev.effectcert.experiment.cell.api.CellWorkflow;
+import dev.effectcert.experiment.cell.api.WorkflowSpec;
 import dev.effectcert.gateway.PendingResponse;
+import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.WorkflowStatus;

@@ -1,0 +1,79 @@
+package dev.effectcert.verdict.task;
+
+import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.RequirementResult;
+import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.text.Messages;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** Writes the one sentence that gives a verdict's outcome, guarantee and cause. */
+public final class Summary {
+    private Summary() {}
+
+    public static String summarizeResults(
+            Outcome outcome,
+            RunDescription run,
+            List<RequirementResult> results,
+            Verdict.Counts counts,
+            Coverage coverage) {
+        String prefix = outcome.getCode() + " (" + describeGuarantee(run.manifest()) + "): ";
+        if (outcome == Outcome.PASS && run.replay() != null) {
+            return prefix
+                    + "%s in a replay of experiment %s %s."
+                            .formatted(
+                                    describeRepeats(coverage),
+                                    run.replay().computeId(),
+                                    run.replayBatch() == null ? "alone" : "and its batch");
+        }
+        if (outcome == Outcome.PASS) {
+            return prefix
+                    + String.format(
+                            Locale.ROOT,
+                            "%s in %,d effects%s and %,d proven races.",
+                            describeRepeats(coverage),
+                            counts.effects(),
+                            counts.experiments() == 0
+                                    ? ""
+                                    : String.format(Locale.ROOT, ", %,d experiments", counts.experiments()),
+                            counts.provenRaces());
+        }
+        RequirementResult cause = Collections.min(results, Comparator.comparing(RequirementResult::reason));
+        String description = cause.reason().getDescription();
+        return prefix + cause.id().getCode() + " is " + cause.status().getCode() + ": "
+                + Character.toLowerCase(description.charAt(0)) + description.substring(1);
+    }
+
+    /** A step timeout weakens effectively-once, and adds to what at-most-once may abandon. */
+    private static String describeGuarantee(Manifest manifest) {
+        Duration stepTimeout = manifest.timings().stepTimeout();
+        String guarantee = Messages.formatConstant(manifest.guarantee());
+        if (stepTimeout == null || manifest.guarantee() == Guarantee.EXACTLY_ONCE) {
+            return guarantee;
+        }
+        return "%s, but a step that takes %s ms %s"
+                .formatted(
+                        guarantee,
+                        stepTimeout.toMillis(),
+                        manifest.guarantee() == Guarantee.AT_MOST_ONCE ? "may be abandoned" : "may run again");
+    }
+
+    private static String describeRepeats(Coverage coverage) {
+        Coverage.Tasks tasks = coverage.tasks();
+        String exception = tasks == null || tasks.undecidedFindings().isEmpty()
+                ? ""
+                : "apart from undecided findings in work that ran again, ";
+        return exception
+                + (coverage.explainedRepeatCount() == 0
+                        ? "no step was repeated"
+                        : "every repeat was explained (%s steps, %s avoidable)"
+                                .formatted(coverage.explainedRepeatCount(), coverage.avoidableRepeatCount()));
+    }
+}
