@@ -75,7 +75,10 @@ The kernel passes neither call to a FUSE server without a block device. A loss o
 The agent copies the listener from that JVM. For each call it has the kernel write back the mapped pages, marks the node's writes as durable, and lets the real call proceed.
 A `syncfs` of another file system counts too, and neither call is held with the other syncs. Both can only miss a defect.
 
-One gap remains. A signal whose handler lacks `SA_RESTART` can end the call in the moment before the agent has seen it. `syncfs` then fails with `EINTR`, but `sync` cannot report that.
+A signal whose handler lacks `SA_RESTART` can end the call before the agent has received it. `syncfs` then fails with `EINTR`, but `sync` cannot report that.
+The agent first waited in `poll`, which never reports such a call: with a timer of 20 µs, it missed 1,081 of 2,000. The kernel's count of requests keeps them, so the agent now waits in the
+receiving `ioctl`, which fails with `ENOENT` once for each, and it sees all 2,000. Before Linux 6.11 the last exit does not end that `ioctl`, so a second thread replaces the descriptor and sends a signal,
+as the JDK does for a closed channel. That path was run only on a newer kernel.
 
 ## Results
 

@@ -4,11 +4,13 @@ import dev.effectcert.supervisor.namespace.HelperProcess;
 import dev.effectcert.supervisor.namespace.Libc;
 import dev.effectcert.supervisor.process.ProcessGroup;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /** Serves the seccomp notifications of a group that {@link SyncLauncher} has started. The layouts are those of linux/seccomp.h. */
@@ -19,8 +21,10 @@ final class SyncListener {
     private static final int NOTIFICATION_BYTES = 80;
     private static final int FIRST_ARGUMENT_OFFSET = 32;
     private static final long RESPONSE_FLAG_CONTINUE = 1L << Integer.SIZE;
-    private static final int POLLIN = 1;
-    private static final int RETURNED_EVENTS_OFFSET = 6;
+    private static final int POLLOUT = 4;
+    private static final int NO_TIMEOUT = -1;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int SIGPIPE = 13;
     private static final int ENOENT = 2;
     private static final int ESRCH = 3;
     private static final int EINTR = 4;
@@ -39,12 +43,15 @@ final class SyncListener {
             tryCopyListener(group, descriptors);
         }
         int listener = descriptors.getFirst();
+        int threadId = Libc.callFunction("gettid");
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        Thread.ofPlatform().daemon().name("sync-listener-exit").start(() -> closeAfterExit(listener, threadId, end));
         try {
-            while (awaitCall(listener)) {
+            while (!hasExited(listener)) {
                 answerCall(listener, sync);
             }
         } finally {
-            Libc.callFunction("close", listener);
+            end.complete(null);
         }
     }
 
@@ -59,14 +66,32 @@ final class SyncListener {
         }
     }
 
-    /** Returns false once no process has the filter. */
-    private static boolean awaitCall(int listener) throws IOException {
+    /** Before Linux 6.11, the last exit does not end a wait for a call. The JVM ignores SIGPIPE, and restarts the wait after it. */
+    private static void closeAfterExit(int listener, int threadId, CompletableFuture<Void> end) {
+        try {
+            pollListener(listener, 0, NO_TIMEOUT);
+            int placeholder = Libc.callFunction("eventfd", 0, O_CLOEXEC);
+            Libc.callFunction("dup3", placeholder, listener, O_CLOEXEC);
+            Libc.callFunction("close", placeholder);
+            try {
+                Libc.callFunction("tgkill", ProcessHandle.current().pid(), threadId, SIGPIPE);
+            } catch (Libc.CallException _) {
+                // The thread has already ended.
+            }
+            end.join();
+            Libc.callFunction("close", listener);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Waits until {@code events} occur or no process has the filter, and returns false after {@code timeoutMs}. */
+    private static boolean pollListener(int listener, int events, int timeoutMs) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment request = arena.allocateFrom(ValueLayout.JAVA_INT, listener, POLLIN);
+            MemorySegment request = arena.allocateFrom(ValueLayout.JAVA_INT, listener, events);
             while (true) {
                 try {
-                    Libc.callFunction("poll", request.address(), 1, -1);
-                    return (request.get(ValueLayout.JAVA_SHORT, RETURNED_EVENTS_OFFSET) & POLLIN) != 0;
+                    return Libc.callFunction("poll", request.address(), 1, timeoutMs) > 0;
                 } catch (Libc.CallException e) {
                     if (e.getErrno() != EINTR) {
                         throw e;
@@ -76,6 +101,12 @@ final class SyncListener {
         }
     }
 
+    /** Between calls the listener is never writable, and the eventfd that replaces it always is. */
+    private static boolean hasExited(int listener) throws IOException {
+        return pollListener(listener, POLLOUT, 0);
+    }
+
+    /** Waits in the ioctl, since poll never reports a call that a signal has ended, and the ioctl does. */
     private static void answerCall(int listener, Runnable sync) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment call = arena.allocate(NOTIFICATION_BYTES, Long.BYTES);
@@ -87,11 +118,15 @@ final class SyncListener {
                     ValueLayout.JAVA_LONG, call.get(ValueLayout.JAVA_LONG, 0), 0, RESPONSE_FLAG_CONTINUE);
             Libc.callFunction("ioctl", listener, IOCTL_NOTIF_SEND, response.address());
         } catch (Libc.CallException e) {
-            if (e.getErrno() != ENOENT && e.getErrno() != EINTR) {
+            if (hasExited(listener)) {
+                return;
+            }
+            if (e.getErrno() == ENOENT) {
+                // A signal has ended the call, and the caller of sync cannot tell.
+                sync.run();
+            } else if (e.getErrno() != EINTR) {
                 throw e;
             }
-            // A signal has ended the call, and the caller of sync cannot tell.
-            sync.run();
         }
     }
 }
