@@ -101,3 +101,13 @@ The load's faults cost detection power, mostly for the workflows in flight. So t
 | The same, once a failed request excuses nothing after a replacement serves its host | 80,000 | 89% | 10% | 0.7% |
 
 The loads of 80,000 effects have about as many workflows in flight for each step as `certification`, which permits 5% to pass. No certification of a replicated engine was run.
+
+## A crash right after the completion
+
+The replay of `replicated-asynchronously` was `blocked` in 2 of 15 runs on busy cores. The member crashed 10 ms after the workflow's completion, and closed an idle connection of the owner.
+A close can precede its record by a tenth of the stall threshold, and the held links can cause one, so the judge dated a stale pool before the completion.
+
+| Option | Assessment |
+|---|---|
+| Date such a close by the crash alone | A stricter judge, on a guess: a primary that loses its replicas does close connections |
+| **Crash a quarter of the stall threshold after the completion** | Chosen. The links stay held, so nothing more is replicated, and the records prove the order |

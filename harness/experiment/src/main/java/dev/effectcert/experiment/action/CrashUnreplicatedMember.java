@@ -16,6 +16,7 @@ final class CrashUnreplicatedMember implements Action {
     private final ActionContext context;
     private final Duration failoverTimeout;
     private final Action hold;
+    private @Nullable Stopwatch releaseAge;
     private @Nullable Crash crash;
 
     private record Crash(List<NodeId> servingMembers, Action action, Stopwatch age) {}
@@ -40,6 +41,9 @@ final class CrashUnreplicatedMember implements Action {
     @Override
     public boolean healAction() {
         if (crash == null) {
+            if (!isCrashDue()) {
+                return false;
+            }
             NodeId member = context.cell().getServingMember(context.getHost());
             crash = new Crash(
                     listServingMembers(),
@@ -50,6 +54,18 @@ final class CrashUnreplicatedMember implements Action {
                 && hold.healAction()
                 && isDowntimeOver(crash)
                 && crash.action().healAction();
+    }
+
+    /**
+     * The close of a connection can precede its record, and the held links can cause one. After a brief pause, the records prove that
+     * the closes of the crash followed the completion.
+     */
+    private boolean isCrashDue() {
+        if (releaseAge == null) {
+            releaseAge = context.startStopwatch();
+        }
+        return !context.workflow().isCompleted()
+                || releaseAge.hasReached(context.times().getBriefHold());
     }
 
     private boolean isDowntimeOver(Crash crash) {

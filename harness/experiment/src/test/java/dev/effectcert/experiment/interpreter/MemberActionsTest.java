@@ -3,6 +3,7 @@ package dev.effectcert.experiment.interpreter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
+import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
@@ -68,6 +69,28 @@ class MemberActionsTest {
         cell.advanceClock(failsOver ? 10 : 10_100);
 
         assertThat(cell.calls).contains("heal CRASH of member 0");
+    }
+
+    @Test
+    void shouldCrashOnlyOnceNoCloseCanBeDatedBeforeTheCompletion() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.CRASH_UNREPLICATED_MEMBER, Release.COMPLETION));
+        cell.enterGate(1, 0);
+        cell.storeEffect(1, 0);
+        cell.storeEffect(1, 1);
+        cell.isCompleted = true;
+        for (int elapsedMs = 0;
+                elapsedMs < 4000 && cell.listEvents(ActionReleased.class).isEmpty();
+                elapsedMs += 10) {
+            cell.advanceClock(10);
+        }
+        int recordDelayMs =
+                Math.toIntExact(cell.getStallThreshold().dividedBy(10).toMillis());
+
+        cell.advanceClock(recordDelayMs);
+        assertThat(cell.calls).doesNotContain("CRASH of member 0");
+
+        cell.advanceClock(2 * recordDelayMs);
+        assertThat(cell.calls).contains("CRASH of member 0");
     }
 
     @Test
