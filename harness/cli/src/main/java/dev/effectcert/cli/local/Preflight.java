@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.effectcert.cli.common.EnvironmentException;
 import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.lab.config.LabConfig;
+import dev.effectcert.lab.node.FileDescriptors;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.ProfileStrength;
 import dev.effectcert.supervisor.Machine;
@@ -29,9 +30,6 @@ final class Preflight {
     private static final long BASE_DISK_BYTES = 256 * MIB;
     // Three replicas, the bundle, and the engine's own record.
     private static final long DISK_BYTES_PER_STEP = 1_000;
-    private static final long BASE_FILE_DESCRIPTORS = 512;
-    // 32 for connections and pipes, and 8 for the listeners and spare sockets in its network namespace.
-    private static final long FILE_DESCRIPTORS_PER_HOST = 40;
 
     record Resources(long memoryBytes, long diskBytes, long fileDescriptors) {}
 
@@ -78,7 +76,7 @@ final class Preflight {
                 + profile.hosts() * MEMORY_BYTES_PER_HOST
                 + processCount * MEMORY_BYTES_PER_HARNESS_PROCESS;
         long diskBytes = BASE_DISK_BYTES + profile.steps() * DISK_BYTES_PER_STEP;
-        long fileDescriptors = BASE_FILE_DESCRIPTORS + profile.hosts() * FILE_DESCRIPTORS_PER_HOST / size.agentCount();
+        long fileDescriptors = FileDescriptors.countRequired(Math.ceilDiv(profile.hosts(), size.agentCount()));
         List<String> problems = new ArrayList<>();
         if (available.memoryBytes() < memoryBytes) {
             problems.add("memory: %s hosts%s and %s harness processes need %s MiB, but %s MiB is available"

@@ -10,12 +10,18 @@ public record FileDescriptors(long limit) {
     static final String EXHAUSTED_STATE = "out-of-file-descriptors";
 
     private static final long BASE_COUNT = 512;
-    private static final long COUNT_PER_HOST = 32;
+    // 32 for connections and pipes, and 8 for the listeners and spare sockets in the host's network namespace.
+    private static final long COUNT_PER_HOST = 40;
 
     /** The JVM raises its soft limit to the hard one. */
     public static FileDescriptors measureProcess() {
         return new FileDescriptors(ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount());
+    }
+
+    /** Returns how many file descriptors a process with {@code hostCount} engine hosts needs. */
+    public static long countRequired(int hostCount) {
+        return BASE_COUNT + hostCount * COUNT_PER_HOST;
     }
 
     /** Java has no exception type for EMFILE and ENFILE. */
@@ -29,7 +35,7 @@ public record FileDescriptors(long limit) {
 
     /** Throws {@link InvalidInputException} unless the limit suffices for a daemon with {@code hostCount} engine hosts. */
     public void requireCapacity(String nodeName, int hostCount) {
-        long requiredCount = BASE_COUNT + hostCount * COUNT_PER_HOST;
+        long requiredCount = countRequired(hostCount);
         if (limit < requiredCount) {
             throw new InvalidInputException("%s needs %s file descriptors%s, but has %s"
                     .formatted(
