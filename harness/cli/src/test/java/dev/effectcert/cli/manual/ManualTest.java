@@ -50,6 +50,9 @@ class ManualTest {
         assertThat(RELATIVE_LINK.matcher(Files.readString(page)).results()).allSatisfy(link -> {
             Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
             assertThat(target).as("link in %s", page).exists();
+            assertThat(target.normalize().startsWith(ROOT.resolve("journal")))
+                    .as("%s links to %s, but the manual must state its facts without the journal", page, target)
+                    .isFalse();
             if (link.group(2) != null) {
                 assertThat(listAnchors(target)).as("link in %s", page).contains(link.group(2));
             }
