@@ -11,6 +11,7 @@ import dev.effectcert.experiment.scheduler.RetryRules.Outcome;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.experiment.SiblingRule;
+import dev.effectcert.verdict.experiment.WorkflowFindings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,14 @@ final class CellOutcomes {
                         survival.isErased(attempt),
                         attempt.isBatched()))
                 .toList();
+    }
+
+    /** Returns whether a wait for the store leaves a repeat of the last attempt undetermined. */
+    boolean hasRepeatInDoubtByWait(List<EvidenceRecord> cellRecords) {
+        return WorkflowFindings.hasRepeatInDoubtByWait(
+                CellEvidence.createForRunningCell(run, plan, cellRecords),
+                ExperimentAttempt.listAttempts(cellRecords, plan.getStallThreshold())
+                        .getLast());
     }
 
     private static boolean needsSiblingRule(ExperimentAttempt attempt) {

@@ -36,6 +36,9 @@ interface ExperimentCell {
 
     List<RetryRules.Outcome> listOutcomes();
 
+    /** Returns whether a wait for the store leaves a repeat of the last attempt undetermined. */
+    boolean hasRepeatInDoubtByWait();
+
     /** Returns whether the engine, and not the lab, has made a trace of {@code base} fail. */
     boolean hasFailedTrace(Experiment base);
 

@@ -174,7 +174,8 @@ public final class JobRunner {
             }
         }
         finishedJobs.add(job);
-        return new JobReport(false, List.of());
+        // The doubt blocks the run in any case, but an attempt on a faster store may prove the violation.
+        return new JobReport(statuses.getLast() == Status.LANDED && cell.hasRepeatInDoubtByWait(), List.of());
     }
 
     private boolean canContinue() {

@@ -205,6 +205,11 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     @Override
+    public boolean hasRepeatInDoubtByWait() {
+        return outcomes.hasRepeatInDoubtByWait(cell.listRecords());
+    }
+
+    @Override
     public boolean hasFailedTrace(Experiment base) {
         return cell.listRecords().stream()
                 .anyMatch(record -> record.event() instanceof TraceFailed failed

@@ -70,6 +70,7 @@ class JobRunnerTest {
         int maxAttemptedCount = Integer.MAX_VALUE;
         int maxJobCount = Integer.MAX_VALUE;
         boolean hasFailedTrace;
+        boolean hasRepeatInDoubtByWait;
         boolean hasFailedOver;
 
         @Override
@@ -123,6 +124,11 @@ class JobRunnerTest {
         @Override
         public List<Outcome> listOutcomes() {
             return List.copyOf(outcomes);
+        }
+
+        @Override
+        public boolean hasRepeatInDoubtByWait() {
+            return hasRepeatInDoubtByWait;
         }
 
         @Override
@@ -185,6 +191,14 @@ class JobRunnerTest {
         assertThat(runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, false))).isEqualTo(JobReport.RETRY);
         runner.finishJobs(Runnable::run);
 
+        assertThat(cell.outcomes).hasSize(1);
+    }
+
+    @Test
+    void shouldReturnJobWhoseRepeatAWaitLeavesUndetermined() {
+        cell.hasRepeatInDoubtByWait = true;
+
+        assertThat(runner.runJob(RESET)).isEqualTo(JobReport.RETRY);
         assertThat(cell.outcomes).hasSize(1);
     }
 

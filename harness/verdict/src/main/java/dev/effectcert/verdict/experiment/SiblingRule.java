@@ -1,18 +1,12 @@
 package dev.effectcert.verdict.experiment;
 
 import dev.effectcert.evidence.cell.CellEvidence;
-import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.RecordId;
-import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.experiment.BatchPosition;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.PlannedWorkflow;
-import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Status;
-import dev.effectcert.verdict.classifier.MissingEffectClassifier;
-import dev.effectcert.verdict.classifier.RepeatClassifier;
 import dev.effectcert.verdict.history.RunHistory;
-import dev.effectcert.verdict.history.StepReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -22,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -38,7 +31,7 @@ public final class SiblingRule {
         if (attempts.stream().noneMatch(ExperimentAttempt::isBatched)) {
             return attempts;
         }
-        BitSet steps = selectStepsThatNeedAnExcuse(cell);
+        BitSet steps = WorkflowFindings.selectStepsThatNeedAnExcuse(cell);
         Map<Set<RecordId>, List<PlannedWorkflow>> workflowsBySiblingFaults = new HashMap<>();
         for (ExperimentAttempt attempt : attempts) {
             BatchPosition position = attempt.batch();
@@ -67,54 +60,14 @@ public final class SiblingRule {
                 .toList();
     }
 
-    private static BitSet selectStepsThatNeedAnExcuse(CellEvidence cell) {
-        BitSet steps = new BitSet();
-        Map<Integer, Attempt> firstAttempts = new HashMap<>();
-        cell.getRecords().forEach(record -> {
-            if (record.event() instanceof Attempt attempt && attempt.step() >= 0) {
-                Attempt first = firstAttempts.computeIfAbsent(attempt.step(), _ -> attempt);
-                if (!first.deliveryId().equals(attempt.deliveryId())
-                        || !first.executionId().equals(attempt.executionId())) {
-                    steps.set(attempt.step());
-                }
-            } else if (record.event() instanceof WorkflowCompleted completion) {
-                completion.abandonedSteps().stream().filter(step -> step >= 0).forEach(steps::set);
-            }
-        });
-        return steps;
-    }
-
     /** Returns those {@code workflows} that have a finding with {@code status} if {@code isEqual}, or else with another status. */
     private static Set<PlannedWorkflow> selectWorkflows(
             CellEvidence cell, Collection<PlannedWorkflow> workflows, Status status, boolean isEqual) {
         return workflows.isEmpty()
                 ? Set.of()
-                : listFindings(cell, workflows).stream()
+                : WorkflowFindings.listFindings(cell, workflows).stream()
                         .filter(finding -> (finding.reason().getStatus() == status) == isEqual)
                         .map(finding -> cell.getPlan().getWorkflowOfStep(Objects.requireNonNull(finding.step())))
                         .collect(Collectors.toSet());
-    }
-
-    private static List<Finding> listFindings(CellEvidence cell, Collection<PlannedWorkflow> workflows) {
-        RunHistory history = RunHistory.scanEvidence(cell, cell.getPlan());
-        RepeatClassifier repeats = new RepeatClassifier(history);
-        // The cell need not have had its quiet window, so a missing effect may still come.
-        MissingEffectClassifier missingEffects = new MissingEffectClassifier(history, /* isDrained= */ false);
-        BitSet ownSteps = new BitSet();
-        workflows.stream().flatMapToInt(RunHistory::streamSteps).forEach(ownSteps::set);
-        BitSet readSteps = (BitSet) ownSteps.clone();
-        readSteps.or(missingEffects.getRequiredSteps());
-        List<Finding> findings = new ArrayList<>();
-        new StepReader(cell, history, readSteps.stream(), Integer.MAX_VALUE)
-                .readSteps(readSteps.cardinality(), Function.identity(), step -> {
-                    missingEffects.addStep(step);
-                    if (ownSteps.get(step.getStep())) {
-                        repeats.classifyStep(step).ifPresent(findings::add);
-                    }
-                });
-        ownSteps.stream()
-                .filter(missingEffects.getRequiredSteps()::get)
-                .forEach(step -> missingEffects.classifyStep(step).ifPresent(findings::add));
-        return findings;
     }
 }
