@@ -76,3 +76,17 @@ its stage `races`. An exited process is no longer listed, so the cause above doe
 | The waiting thread ran other tests | Neither `Process.onExit` nor `sendAsync` did so in a pool of one thread |
 | The test's JVM was starved | Unlikely: all its test threads together waited 195 s for a processor in 25 minutes |
 | The request to the standby, or the deletion of the old disk | Not checked |
+
+## Replays that a slow disk blocked
+
+**Found by** replaying all 115 variants that have an exposing experiment, on busy cores and beside a lab that saturated the disk. Three broken ones were `blocked`.
+
+**Cause.** In each, the store took 220 to 390 ms for one request, which is doubt under `late-renewal` with a lease of 1.5 s. Stalls discard an attempt, but waits do not, since a long poll or a lock
+makes them in every attempt. So the experiment counted as done.
+
+| Option | Assessment |
+|---|---|
+| Discard every attempt with a wait | Blocks correct engines that wait by design |
+| Have the test replay until it fails | Users would still get `blocked` |
+| Have the coordinator queue the experiment when it has judged the task | A further quiet window for each attempt |
+| **The cell judges the attempt's workflows, and returns the experiment to the queue if an undetermined repeat cites a wait** | Chosen. No finding changes, so it can only turn `blocked` into `fail`. It costs up to six attempts, in a run that cannot pass |
