@@ -27,6 +27,11 @@ final class Browser implements AutoCloseable {
     final ChromeDriver driver;
 
     Browser(Path downloadDirectory) {
+        this(downloadDirectory, List.of());
+    }
+
+    /** The browser trusts {@code authorityPems} as it would after an import, and checks every certificate. */
+    Browser(Path downloadDirectory, List<String> authorityPems) {
         ChromeOptions options = new ChromeOptions();
         options.addArguments("--headless", "--disable-dev-shm-usage", "--window-size=1280,1000");
         options.addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
@@ -34,9 +39,17 @@ final class Browser implements AutoCloseable {
         if (new UnixSystem().getUid() == 0) {
             options.addArguments("--no-sandbox");
         }
-        // The test generates the lab's certificate authority.
-        options.setBinary("/usr/bin/chromium").setAcceptInsecureCerts(true);
-        options.setExperimentalOption("prefs", Map.of("download.default_directory", downloadDirectory.toString()));
+        options.setBinary("/usr/bin/chromium");
+        List<String> authorities = authorityPems.stream()
+                .map(pem -> pem.replaceAll("-----[A-Z ]+-----|\\s", ""))
+                .toList();
+        options.setExperimentalOption(
+                "prefs",
+                Map.of(
+                        "download.default_directory",
+                        downloadDirectory.toString(),
+                        "certificates.ca_certificates",
+                        authorities));
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
                         .usingDriverExecutable(new File("/usr/bin/chromedriver"))
@@ -52,6 +65,10 @@ final class Browser implements AutoCloseable {
     void awaitText(String selector, String... expectedTexts) {
         retryAction(() -> assertThat(findElement(selector).getText()).contains(expectedTexts));
         assertThat(driver.findElements(By.className("injected"))).isEmpty();
+    }
+
+    void awaitHidden(String selector) {
+        retryAction(() -> assertThat(findElement(selector).isDisplayed()).isFalse());
     }
 
     void clickElement(String xpath) {

@@ -13,6 +13,9 @@ import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.credentials.CredentialFiles;
+import dev.effectcert.lab.queue.RegistrySession;
+import dev.effectcert.lab.queue.RunStore;
+import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.report.VerificationKey;
 import dev.effectcert.transport.JsonClient;
@@ -39,6 +42,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A lab of real daemons with TLS on loopback: three witness nodes, one agent, two coordinators and two teams. */
@@ -248,6 +252,20 @@ final class LabFixture implements AutoCloseable {
                             TIMEOUT,
                             request -> request.send().compose(HttpClientResponse::body)))
                     .toString();
+        }
+    }
+
+    /** Changes the registry's runs in an epoch of the first coordinator, which must not have started. */
+    void editRuns(Consumer<RunStore> edit) throws IOException {
+        LabFile lab = LabFile.loadFile(directory.resolve("lab.yaml"));
+        NodeConfig node = lab.config().coordinators().getFirst();
+        try (RegistryClient registry = new RegistryClient(
+                vertx,
+                new CredentialFiles(lab).loadCredentials(node),
+                lab.config().listRegistryMembers(),
+                TIMEOUT)) {
+            long epoch = registry.acquireEpoch(registry.getLease(), node.name()).epoch();
+            edit.accept(new RunStore(new RegistrySession(registry, epoch)));
         }
     }
 

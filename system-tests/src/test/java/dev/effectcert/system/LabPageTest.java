@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.RunRequest;
+import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.lab.archive.ArchiveExtractor;
+import dev.effectcert.lab.client.LabClient;
+import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.plan.Profiles;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.report.text.Formats;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -27,6 +32,20 @@ import org.openqa.selenium.Keys;
 class LabPageTest {
     /** The lab's default. With the failover tests' 2 s, a busy machine lets the lease lapse and the console shows a 503. */
     private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final String CERTIFIED_ENGINE = "certified-engine";
+    private static final String CERTIFIED_DIGEST = "sha256:" + "0".repeat(64);
+
+    /** A finished run without files. */
+    private static final String CERTIFIED_RUN = """
+            {"formatVersion": 4, "rolledBack": true, "archives": {},
+             "spec": {"runId": "stored", "queuedAt": "2000-01-01T00:00:00Z", "attempt": 1, "groupSizes": [],
+                      "submission": {"team": "red", "engine": "%s", "buildDigest": "%s", "profile": "certification"},
+                      "buildId": "", "archiveDigest": "", "requestDigest": "", "profileDigest": "%s"},
+             "allocation": {"startedAt": "2000-01-01T00:00:00Z", "shares": [], "laneCount": 1},
+             "completion": {"finishedAt": "2000-01-01T01:00:00Z", "outcome": "pass", "certifying": true,
+                            "summary": "", "evidenceDigest": "", "rulesVersion": %s}}
+            """;
 
     /** Has long names, a hard link to an omitted file, a listed link and an internal one. */
     private static final String CREATE_ARCHIVES = """
@@ -74,13 +93,13 @@ class LabPageTest {
     @Test
     void shouldFollowRunsFromQueueToReport() throws Exception {
         try (LabFixture lab = new LabFixture(directory, "", LEASE_TIMEOUT);
-                Browser browser = new Browser(directory)) {
-            lab.startNodes();
+                Browser browser = new Browser(
+                        directory, List.of(lab.loadClientConfig("red").certificateAuthority()))) {
+            startLabWithCertifiedBuild(lab);
             selectDefect("read-probe-write");
             Build build = uploadBuild(lab);
-            URI url = lab.loadClientConfig("red")
-                    .urls()
-                    .get(LabFixture.COORDINATORS.indexOf(lab.client.getLab().coordinator()));
+            String firstCoordinator = lab.client.getLab().coordinator();
+            URI url = lab.loadClientConfig("red").urls().get(LabFixture.COORDINATORS.indexOf(firstCoordinator));
             browser.driver.get(url.toString());
             signIn(browser, "incorrect");
             browser.awaitText("#error", "refused the token");
@@ -100,31 +119,35 @@ class LabPageTest {
             checkBuildList(browser, build);
             checkCancellationOfRunningRun(browser, lab, checkSubmission(browser, lab));
             checkNarrowWindow(browser, "#history .badge");
-            checkComparison(browser, build);
+            checkScrollPosition(browser);
+            checkComparison(browser, lab, build);
             lab.killNode(LabFixture.AGENT);
-            browser.clickElement("//a[@id='home']");
+            browser.clickElement("//a[.='Nodes']");
             browser.awaitText("#nodes tr:nth-child(2)", LabFixture.AGENT, "unreachable");
 
             browser.clickElement("//button[.='Sign out']");
+            browser.driver.navigate().back();
             assertThat(browser.driver.getPageSource()).doesNotContain(failedId);
             signIn(browser, lab.loadClientConfig("blue").token());
+            browser.clickElement("//a[.='Runs']");
             browser.awaitText("#history", "None.");
             browser.clickElement("//a[.='Builds']");
             browser.awaitText("#builds", "None.");
             browser.driver.get(url + "#/runs/" + failedId);
             browser.awaitText("#not-found", "does not exist");
-            assertThat(browser.findElement("#error").isDisplayed()).isFalse();
+            browser.awaitHidden("#error");
 
             assertThat(browser.driver.executeScript("return JSON.stringify(performance.getEntries())"))
                     .asString()
                     .contains("/api/v1/lab")
                     .doesNotContain(lab.loadClientConfig("red").token());
+            // The page asks the standby too, which answers 503.
             assertThat(browser.listConsoleMessages())
-                    .allMatch(message -> message.matches(".*status of (401|404|422) .*"));
+                    .allMatch(message -> message.matches(".*status of (401|404|422|503) .*"));
 
             browser.clickElement("//button[.='Sign out']");
             signIn(browser, lab.loadClientConfig("red").token());
-            checkOutage(browser, lab);
+            new PageOutageChecks(browser, lab).checkOutages(firstCoordinator);
         }
     }
 
@@ -135,6 +158,7 @@ class LabPageTest {
         browser.clickElement("//button[.='Cancel run']");
         browser.driver.switchTo().alert().accept();
         browser.awaitText("#run h1", "cancelled");
+        browser.awaitText("#run", "Team red cancelled this run before it started.");
     }
 
     /** An earlier run has finished, and another is running. */
@@ -220,6 +244,10 @@ class LabPageTest {
         checkNarrowWindow(browser, "nav *, #submit *");
         browser.clickElement("//option[@value='quick']");
         browser.findElement("#submit [placeholder]").sendKeys(String.valueOf(Long.MAX_VALUE));
+        // The form keeps the archive, the profile and the seed.
+        browser.clickElement("//a[.='Builds']");
+        browser.awaitText("#builds", MARKUP);
+        browser.driver.navigate().back();
         browser.clickElement("//button[.='Upload and run']");
         browser.awaitText(
                 "#run",
@@ -240,33 +268,102 @@ class LabPageTest {
     }
 
     /** The newest run is the cancelled one of the second build. */
-    private static void checkComparison(Browser browser, Build failedBuild) {
+    private void checkComparison(Browser browser, LabFixture lab, Build failedBuild) throws Exception {
         browser.clickElement("//*[@id='history']//a[code]");
+        browser.awaitText("#build h1", "no verdict");
+        Build blockedBuild = checkBlockedRun(browser, lab);
+        browser.driver.navigate().back();
         browser.clickElement("//a[.='Compare with another build']");
         browser.clickElement("//label[text()='Before']//option[@value='" + failedBuild.buildDigest() + "']");
+        browser.awaitText("#no-comparison", "not cancelled", "the build After");
+
+        browser.clickElement("//label[text()='After']//option[@value='" + blockedBuild.buildDigest() + "']");
         browser.driver.navigate().refresh();
         browser.awaitText("#comparison tr:has(.fail)", "exclusive-claim", "unmet", "repeated-effect");
-        browser.awaitText("#comparison tr:has(a)", "Outcome", "fail", "runner_blocked");
+        browser.awaitText("#comparison tr:has(a)", "Outcome", "fail", "blocked");
         checkNarrowWindow(browser, "#compare select, #comparison .badge");
+    }
+
+    /** Returns a build whose hosts do not start. */
+    private Build checkBlockedRun(Browser browser, LabFixture lab) throws Exception {
+        String manifest =
+                Files.readString(directory.resolve("build/engine.yaml")).replace("exec \"$@\"", "exit 1");
+        Build build = lab.client.uploadBuild(Files.writeString(
+                Files.createDirectory(directory.resolve("broken")).resolve("engine.yaml"), manifest));
+        RunStatus run = lab.awaitRun(submitRun(lab, build, 4));
+        browser.driver.executeScript("location.hash = arguments[0]", "#/runs/" + run.runId());
+        browser.awaitText("#run h1", "blocked");
+        browser.awaitText("#files", "Experiments landed: 0");
+        return build;
     }
 
     private static void checkCancellationOfRunningRun(Browser browser, LabFixture lab, String runId) throws Exception {
         lab.awaitStage(runId, "services");
-        lab.client.cancelRun(runId);
+        try (LabClient operator = new LabClient(lab.loadClientConfig("admin"), LabFixture.TIMEOUT)) {
+            operator.cancelRun(runId);
+        }
         lab.awaitRun(runId);
         browser.clickElement("//a[@id='home']");
-        browser.awaitText("#history tr:has(.cancelled)", runId, "cancelled before it could be judged");
-        browser.awaitText("#history", "cancelled before it started");
+        browser.awaitText(
+                "#history tr:has(.cancelled)",
+                runId,
+                "The operator (admin) cancelled this run before it could be judged");
+        browser.awaitText("#history", "Team red cancelled this run before it started");
     }
 
     private static void checkBuildList(Browser browser, Build build) {
         browser.clickElement("//a[.='Builds']");
-        browser.awaitText("#builds", MARKUP, "not certified", "A run proved a violation.");
-        browser.findElement("#builds input").sendKeys(build.buildDigest().toUpperCase(Locale.ROOT), Keys.ENTER);
+        browser.awaitText("#builds table", MARKUP, "not certified", "A run proved a violation.", CERTIFIED_ENGINE);
+        browser.clickElement("//option[.='Only not certified']");
+        browser.awaitText("#builds tr:last-child", MARKUP);
+        browser.clickElement("//option[.='Only certified']");
+        browser.awaitText("#builds tr:nth-child(2)", CERTIFIED_ENGINE);
+        // The search box has the focus, and a changed value, when the link is clicked.
+        browser.findElement("#builds input").sendKeys("red");
+        browser.clickElement("//*[@id='builds']//a[code]");
+        browser.awaitText("#build", "certified Build", CERTIFIED_DIGEST);
+        browser.driver.navigate().back();
+        browser.awaitText("#builds tr:nth-child(2)", CERTIFIED_ENGINE);
+        assertThat(browser.findElement("#builds input").getDomProperty("value")).isEqualTo("red");
+
+        browser.clickElement("//a[.='Runs']");
+        browser.clickElement("//a[.='Builds']");
+        browser.awaitText("#builds", MARKUP);
+        browser.findElement("#builds input").sendKeys(build.buildDigest().toUpperCase(Locale.ROOT));
         browser.driver.navigate().refresh();
-        browser.awaitText("#builds", "4 in all");
-        browser.findElement("#builds input").sendKeys("other", Keys.ENTER);
+        browser.awaitText("#builds tr:last-child", "4 in all");
+        browser.findElement("#builds input").sendKeys("other");
         browser.awaitText("#builds", "None.");
+    }
+
+    /** Starts on the list of runs, which no longer changes. */
+    private static void checkScrollPosition(Browser browser) {
+        browser.driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 1280, "height", 200, "deviceScaleFactor", 1, "mobile", false));
+        browser.driver.executeScript("scrollTo(0, 300); location.hash = '#/runs/'");
+        browser.awaitText("#not-found", "This address names no run.");
+        browser.driver.navigate().back();
+        browser.awaitText("#history", CERTIFIED_ENGINE);
+        assertThat(browser.driver.executeScript("return scrollY")).isEqualTo(300L);
+        browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+
+    /** A run of the profile certification is too large for a test, so its record is stored before a coordinator starts. */
+    private static void startLabWithCertifiedBuild(LabFixture lab) throws IOException {
+        for (String witness : LabFixture.WITNESSES) {
+            lab.startNode(witness);
+        }
+        lab.startNode(LabFixture.AGENT);
+        lab.editRuns(store -> {
+            String profileDigest = store.addProfile(Profiles.load(Profiles.CERTIFICATION));
+            String json =
+                    CERTIFIED_RUN.formatted(CERTIFIED_ENGINE, CERTIFIED_DIGEST, profileDigest, Verdict.RULES_VERSION);
+            store.restoreRun("stored", _ -> RunRecord.FORMAT.decodeValue(json));
+        });
+        for (String coordinator : LabFixture.COORDINATORS) {
+            lab.startNode(coordinator);
+        }
     }
 
     private static void checkNarrowWindow(Browser browser, String selector) {
@@ -278,29 +375,6 @@ class LabPageTest {
                         selector))
                 .satisfies(right -> assertThat(right.intValue()).isBetween(1, 390));
         browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
-    }
-
-    /** Starts on the page of a finished run. */
-    private static void checkOutage(Browser browser, LabFixture lab) throws Exception {
-        String download = "//button[.='Download reports.zip']";
-        String active = lab.client.getLab().coordinator();
-        browser.awaitText("#files", "Download reports.zip");
-        LabFixture.COORDINATORS.forEach(lab::killNode);
-        browser.clickElement(download);
-        browser.awaitText("#action-error", "The lab does not answer.");
-        lab.startNode(active);
-        LabFixture.waitUntil(
-                "the page's recovery",
-                () -> lab.client.getLab() != null
-                        && !browser.findElement("#error").isDisplayed());
-        browser.clickElement(download);
-        assertThat(browser.findElement("#action-error").isDisplayed()).isFalse();
-
-        browser.clickElement("//a[@id='home']");
-        browser.awaitText("#view", "nodes healthy");
-        lab.killNode(active);
-        browser.awaitText("#error", "The lab does not answer.");
-        assertThat(browser.findElement("main").getText()).doesNotContain("TypeError", "nodes healthy");
     }
 
     private Build uploadBuild(LabFixture lab) throws Exception {

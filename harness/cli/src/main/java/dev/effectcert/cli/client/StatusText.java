@@ -108,6 +108,7 @@ final class StatusText {
         fields.put("Seed", submission.seed());
         fields.put("Hosts", run.hostsByAgent().isEmpty() ? null : new TreeMap<>(run.hostsByAgent()));
         fields.put("Rerun of", run.rerunOf());
+        fields.put("Cancelled by", run.cancelledBy());
         fields.put("Lab problem", run.problem());
         fields.put("Queued", run.queuedAt());
         fields.put("Started", run.startedAt());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostsByAgent empty until the run is admitted
  * @param progress present while the run is running or published
  * @param problem a failure or a shortage of the lab that delays the run, or why the lab cancelled it
+ * @param cancelledBy the team that asked for the cancellation, which may be {@code admin}
  */
 public record RunStatus(
         String runId,
@@ -29,5 +30,6 @@ public record RunStatus(
         @Nullable RunProgress progress,
         @Nullable String problem,
         boolean cancelRequested,
+        @Nullable String cancelledBy,
         @Nullable Completion completion,
         boolean evidencePurged) {}

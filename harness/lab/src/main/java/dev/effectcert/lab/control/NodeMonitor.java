@@ -35,6 +35,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -193,7 +194,10 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private NodeStatus describeNode(NodeConfig node) {
-        NodeHealth health = getHealth(node);
+        return describeNode(node, getHealth(node), node.getRole() == NodeRole.AGENT ? sumUsage(node) : null);
+    }
+
+    static NodeStatus describeNode(NodeConfig node, NodeHealth health, @Nullable Capacity used) {
         NodeHealth.AgentDetails details = health.agent();
         return new NodeStatus(
                 node.name(),
@@ -202,7 +206,7 @@ final class NodeMonitor implements AutoCloseable {
                 health.state(),
                 health.equals(UNREACHABLE) ? null : health.freeDiskBytes(),
                 details == null ? null : details.capacity(),
-                node.getRole() == NodeRole.AGENT ? sumUsage(node) : null);
+                used);
     }
 
     /** A finished run holds its share until the agent has released it. */

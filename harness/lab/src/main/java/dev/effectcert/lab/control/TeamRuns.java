@@ -2,6 +2,7 @@ package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.lab.api.BuildHistory;
+import dev.effectcert.lab.api.BuildQuery;
 import dev.effectcert.lab.api.BuildSummary;
 import dev.effectcert.lab.api.Estimate;
 import dev.effectcert.lab.api.RunPage;
@@ -26,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,7 +64,7 @@ public final class TeamRuns {
 
     /** Also cancels the run's reruns, and returns the status of the last. */
     public RunStatus cancelRun(String runId) {
-        RunRecord last = store.cancelRun(getRecord(runId).getId());
+        RunRecord last = store.cancelRun(getRecord(runId).getId(), team);
         if (!last.cancelRequested()) {
             lab.awaitFinishedReceipt(last);
             throw last.isBeingPublished()
@@ -81,7 +83,19 @@ public final class TeamRuns {
         List<RunRecord> runs = selectRuns(query).limit(query.limit() + 1L).toList();
         List<RunRecord> page = runs.subList(0, Math.min(runs.size(), query.limit()));
         return new RunPage(
-                describeRuns(page), page.size() < runs.size() ? page.getLast().getId() : null);
+                describeRuns(page), page.size() < runs.size() ? page.getLast().getId() : null, findFailedBuilds(page));
+    }
+
+    private Set<String> findFailedBuilds(List<RunRecord> runs) {
+        Set<String> digests = runs.stream().map(TeamRuns::getBuildDigest).collect(Collectors.toSet());
+        return store.listRuns()
+                .filter(run -> digests.contains(getBuildDigest(run)) && isVisible(run) && hasFailed(run))
+                .map(TeamRuns::getBuildDigest)
+                .collect(Collectors.toSet());
+    }
+
+    private static String getBuildDigest(RunRecord run) {
+        return run.spec().submission().buildDigest();
     }
 
     public BuildHistory getHistory(String buildDigest) {
@@ -101,19 +115,19 @@ public final class TeamRuns {
                 buildDigest, summary.outcome(), summary.certified(), runs.size(), describeRuns(listedRuns));
     }
 
-    /** Lists the newest builds whose engine, version, team or digest contains {@code search}, in any letter case. */
-    public List<BuildSummary> listBuilds(String search) {
+    /** Lists the newest builds that match {@code query}. */
+    public List<BuildSummary> listBuilds(BuildQuery query) {
         return store
                 .listRunsBefore(null)
                 .filter(this::isVisible)
-                .collect(Collectors.groupingBy(
-                        run -> run.spec().submission().buildDigest(), LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(TeamRuns::getBuildDigest, LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .filter(runs ->
-                        runs.stream().anyMatch(run -> matchesSearch(run.spec().submission(), search)))
-                .limit(RunQuery.DEFAULT_LIMIT)
+                .filter(runs -> runs.stream()
+                        .anyMatch(run -> matchesSearch(run.spec().submission(), Objects.toString(query.search(), ""))))
                 .map(TeamRuns::summarizeBuild)
+                .filter(build -> query.certified() == null || query.certified() == build.certified())
+                .limit(RunQuery.DEFAULT_LIMIT)
                 .toList();
     }
 
@@ -131,6 +145,8 @@ public final class TeamRuns {
     /** {@code runs} are newest first. An upgrade has outdated a pass that has a rerun or older rules. */
     static BuildSummary summarizeBuild(List<RunRecord> runs) {
         Outcome outcome = runs.stream()
+                // The runner_blocked of a cancelled run says nothing about the build or the lab.
+                .filter(run -> hasFailed(run) || !(run.cancelRequested() && run.getOutcome() == Outcome.RUNNER_BLOCKED))
                 .map(run -> hasFailed(run) ? Outcome.FAIL : run.getOutcome())
                 .filter(Objects::nonNull)
                 .min(Comparator.comparingInt(OUTCOME_PRECEDENCE::indexOf))
@@ -164,8 +180,8 @@ public final class TeamRuns {
         return store.listRunsBefore(cursor)
                 .filter(this::isVisible)
                 .filter(run -> query.team() == null || query.team().equals(run.getTeam()))
-                .filter(run -> query.buildDigest() == null
-                        || query.buildDigest().equals(run.spec().submission().buildDigest()))
+                .filter(run ->
+                        query.buildDigest() == null || query.buildDigest().equals(getBuildDigest(run)))
                 .filter(run -> query.state() == null || query.state() == run.getState())
                 .filter(run ->
                         query.ended() == null || query.ended() == run.getState().hasEnded());
@@ -224,6 +240,7 @@ public final class TeamRuns {
                 progress,
                 worker.map(RunWorker::getProblem).orElse(problem),
                 run.cancelRequested(),
+                run.cancelledBy(),
                 run.getState() == RunState.FINISHED ? run.completion() : null,
                 run.archives().evidencePurged());
     }

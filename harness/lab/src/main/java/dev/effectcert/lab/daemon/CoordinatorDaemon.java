@@ -9,6 +9,7 @@ import dev.effectcert.lab.control.ActiveLab;
 import dev.effectcert.lab.control.AgentAnnouncements;
 import dev.effectcert.lab.control.CoordinatorSetup;
 import dev.effectcert.lab.control.LeaderElection;
+import dev.effectcert.lab.control.NodeProber;
 import dev.effectcert.lab.control.PartitionDetector;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.DiskMonitor;
@@ -86,7 +87,8 @@ public final class CoordinatorDaemon {
                             credentials,
                             config.resolveApiListenAddress(node.apiAddress()),
                             credentialFiles,
-                            lease)) {
+                            lease,
+                            new NodeProber(config, name, probeClient))) {
                 ReceiptDirectory.addRoutes(server, directory);
                 PartitionDetector.addRoutes(server, probeClient, config);
                 AgentAnnouncements.addRoutes(server, lease);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param completion present from the publication of the verdict, and complete once the run is finished
  * @param rejection why the lab itself cancelled the run
  * @param rolledBack whether the operator has accepted that a rollback of the registry lost this run's verdict
+ * @param cancelledBy the team that first asked for the cancellation; null if none did, or a release before 0.5.0 stored it
  */
 public record RunRecord(
         RunSpec spec,
@@ -23,11 +24,12 @@ public record RunRecord(
         RunArchives archives,
         @Nullable Completion completion,
         @Nullable String rejection,
-        boolean rolledBack) {
-    public static final DocumentFormat<RunRecord> FORMAT = new DocumentFormat<>(RunRecord.class, 2, 4);
+        boolean rolledBack,
+        @Nullable String cancelledBy) {
+    public static final DocumentFormat<RunRecord> FORMAT = new DocumentFormat<>(RunRecord.class, 2, 5);
 
     public static RunRecord createQueued(RunSpec spec) {
-        return new RunRecord(spec, null, false, RunArchives.NONE, null, null, false);
+        return new RunRecord(spec, null, false, RunArchives.NONE, null, null, false, null);
     }
 
     public String getId() {
@@ -76,7 +78,7 @@ public record RunRecord(
     /** Has no effect on a run that has left the queue. */
     public RunRecord withAllocation(Allocation newAllocation) {
         return getState() == RunState.QUEUED
-                ? new RunRecord(spec, newAllocation, false, archives, null, rejection, rolledBack)
+                ? new RunRecord(spec, newAllocation, false, archives, null, rejection, rolledBack, cancelledBy)
                 : this;
     }
 
@@ -85,16 +87,16 @@ public record RunRecord(
         return getState() == RunState.RUNNING && archives.evidence() != null;
     }
 
-    /** Has no effect on a run in a final state, or on one that may have passed. */
-    public RunRecord withCancellation() {
-        return getState().isFinal() || isBeingPublished() || getOutcome() == Outcome.PASS
+    /** Has no effect the second time, on a run in a final state, or on one that may have passed. */
+    public RunRecord withCancellation(String team) {
+        return cancelRequested || getState().isFinal() || isBeingPublished() || getOutcome() == Outcome.PASS
                 ? this
-                : new RunRecord(spec, allocation, true, archives, completion, rejection, rolledBack);
+                : new RunRecord(spec, allocation, true, archives, completion, rejection, rolledBack, team);
     }
 
     /** Cancels a run that has no verdict, and frees its allocation. */
     public RunRecord withRejection(String cause) {
-        return new RunRecord(spec, null, true, archives, null, cause, rolledBack);
+        return new RunRecord(spec, null, true, archives, null, cause, rolledBack, cancelledBy);
     }
 
     public RunRecord withSchedule(Archive schedule) {
@@ -108,13 +110,21 @@ public record RunRecord(
     /** Has no effect on a run that is not running. */
     public RunRecord withPublication(Completion published) {
         return getState() == RunState.RUNNING
-                ? new RunRecord(spec, allocation, cancelRequested, archives, published, rejection, rolledBack)
+                ? new RunRecord(
+                        spec, allocation, cancelRequested, archives, published, rejection, rolledBack, cancelledBy)
                 : this;
     }
 
     public RunRecord withCompletion(Archive reports, Completion newCompletion) {
         return new RunRecord(
-                spec, allocation, cancelRequested, archives.withReports(reports), newCompletion, rejection, rolledBack);
+                spec,
+                allocation,
+                cancelRequested,
+                archives.withReports(reports),
+                newCompletion,
+                rejection,
+                rolledBack,
+                cancelledBy);
     }
 
     /** Has no effect on a run without a verdict. */
@@ -128,7 +138,8 @@ public record RunRecord(
                         archives,
                         completion.withWarning(warning),
                         rejection,
-                        rolledBack);
+                        rolledBack,
+                        cancelledBy);
     }
 
     /** Adds {@code warning}, and finishes a published run without its reports. */
@@ -140,7 +151,8 @@ public record RunRecord(
                         archives,
                         completion,
                         rejection,
-                        rolledBack || getState() == RunState.PUBLISHED)
+                        rolledBack || getState() == RunState.PUBLISHED,
+                        cancelledBy)
                 .withWarning(warning);
     }
 
@@ -154,6 +166,7 @@ public record RunRecord(
     }
 
     private RunRecord withArchives(RunArchives newArchives) {
-        return new RunRecord(spec, allocation, cancelRequested, newArchives, completion, rejection, rolledBack);
+        return new RunRecord(
+                spec, allocation, cancelRequested, newArchives, completion, rejection, rolledBack, cancelledBy);
     }
 }

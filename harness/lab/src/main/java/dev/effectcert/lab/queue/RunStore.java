@@ -149,9 +149,9 @@ public final class RunStore {
     }
 
     /** Cancels the run and its reruns, as far as {@link RunRecord#withCancellation} allows, and returns the last of them. */
-    public synchronized RunRecord cancelRun(String runId) {
-        RunRecord run = updateRun(runId, RunRecord::withCancellation);
-        return findRerun(run).map(rerun -> cancelRun(rerun.getId())).orElse(run);
+    public synchronized RunRecord cancelRun(String runId, String team) {
+        RunRecord run = updateRun(runId, stored -> stored.withCancellation(team));
+        return findRerun(run).map(rerun -> cancelRun(rerun.getId(), team)).orElse(run);
     }
 
     public synchronized RunRecord updateRun(String runId, UnaryOperator<RunRecord> change) {

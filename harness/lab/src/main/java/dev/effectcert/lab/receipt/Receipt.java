@@ -86,7 +86,8 @@ record Receipt(Kind kind, RunRecord run) {
                         base.archives(),
                         base.completion(),
                         base.rejection(),
-                        base.rolledBack());
+                        base.rolledBack(),
+                        run.cancelledBy());
             // The signed report may quote the lost logs, so writing the files again could give a second certificate.
             case PUBLISHED, FINISHED ->
                 new RunRecord(
@@ -97,7 +98,8 @@ record Receipt(Kind kind, RunRecord run) {
                         base.archives(),
                         restoreCompletion(base, rerunId),
                         null,
-                        true);
+                        true,
+                        run.cancelledBy() == null ? base.cancelledBy() : run.cancelledBy());
 
             case PURGED -> base.withPurgedEvidence();
             case EVIDENCE -> throw new IllegalStateException("kind " + kind + " has no receipt");

@@ -2,6 +2,7 @@ package dev.effectcert.lab.server;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.lab.api.BuildQuery;
 import dev.effectcert.lab.api.RunQuery;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunStatus;
@@ -17,7 +18,6 @@ import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** The routes of the lab API, which {@code docs/lab.md} describes. */
@@ -70,13 +70,20 @@ final class ApiRoutes {
                 HttpMethod.GET,
                 "/builds",
                 call -> call.getRuns()
-                        .listBuilds(Objects.requireNonNullElse(call.http().getQueryParameter("search"), "")));
+                        .listBuilds(parseQuery(call.http(), Json.MAPPER.createObjectNode(), BuildQuery.class)));
         server.addJsonRoute(HttpMethod.POST, "/runs", ApiRoutes::submitRun);
         server.addJsonRoute(
                 HttpMethod.POST,
                 "/runs/estimate",
                 call -> call.lab().getSubmissionService().estimateRun(call.team(), receiveRunRequest(call)));
-        server.addJsonRoute(HttpMethod.GET, "/runs", call -> call.getRuns().listRuns(parseQuery(call.http())));
+        server.addJsonRoute(
+                HttpMethod.GET,
+                "/runs",
+                call -> call.getRuns()
+                        .listRuns(parseQuery(
+                                call.http(),
+                                Json.MAPPER.createObjectNode().put("limit", RunQuery.DEFAULT_LIMIT),
+                                RunQuery.class)));
         server.addJsonRoute(
                 HttpMethod.GET, "/runs/:runId", call -> call.getRuns().getStatus(call.getRunId()));
         server.addJsonRoute(
@@ -132,10 +139,10 @@ final class ApiRoutes {
         throw new HttpStatusException(400, "the body must be a JSON object");
     }
 
-    private static RunQuery parseQuery(HttpCall http) {
-        ObjectNode parameters = Json.MAPPER.createObjectNode().put("limit", RunQuery.DEFAULT_LIMIT);
+    private static <T extends Record> T parseQuery(HttpCall http, ObjectNode defaults, Class<T> type) {
+        ObjectNode parameters = defaults.deepCopy();
         http.routing().queryParams().forEach(parameter -> parameters.put(parameter.getKey(), parameter.getValue()));
-        return YamlFiles.bindTree("query", parameters, RunQuery.class);
+        return YamlFiles.bindTree("query", parameters, type);
     }
 
     private static void sendResultFile(ApiCall call) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package dev.effectcert.lab.server;
 
 import dev.effectcert.lab.api.ApiError;
 import dev.effectcert.lab.control.LeaderElection;
+import dev.effectcert.lab.control.NodeProber;
 import dev.effectcert.lab.credentials.CredentialFiles;
 import dev.effectcert.lab.node.HttpCall;
 import dev.effectcert.lab.web.WebPage;
@@ -48,6 +49,11 @@ public final class ApiServer implements AutoCloseable {
         void handleCall(ApiCall call) throws IOException, InterruptedException;
     }
 
+    @FunctionalInterface
+    private interface TeamHandler {
+        void handleCall(HttpCall http, String team) throws IOException, InterruptedException;
+    }
+
     private final Address address;
     private final CredentialFiles credentialFiles;
     private final LeaderElection lease;
@@ -63,7 +69,8 @@ public final class ApiServer implements AutoCloseable {
             Credentials credentials,
             Address address,
             CredentialFiles credentialFiles,
-            LeaderElection lease) {
+            LeaderElection lease,
+            NodeProber prober) {
         this.address = address;
         this.credentialFiles = credentialFiles;
         this.lease = lease;
@@ -86,7 +93,10 @@ public final class ApiServer implements AutoCloseable {
                             "no route for " + routing.request().method() + " "
                                     + routing.request().path()));
         }
-        WebPage.addRoutes(router);
+        WebPage.addRoutes(router, credentialFiles.lab().config().listApiUrls());
+        // With permits of its own, because in an outage the team's other requests may all wait for the registry.
+        addTeamRoute(
+                HttpMethod.GET, "/nodes", new ConcurrentHashMap<>(), (http, _) -> http.sendJson(prober.surveyNodes()));
         ApiRoutes.addRoutes(this, credentialFiles.lab().config().limits());
     }
 
@@ -113,9 +123,22 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private void addRoute(HttpMethod method, String path, Map<String, Semaphore> permitsByTeam, RouteHandler handler) {
+        addTeamRoute(method, path, permitsByTeam, (http, team) -> {
+            ApiCall call = new ApiCall(http, team, lease.findActiveLab().orElseThrow(this::createStandbyRefusal));
+            Optional<String> problem = call.lab().getRollbackDetector().findProblem();
+            if (problem.isPresent() && !ApiRoutes.PATHS_DURING_ROLLBACK.contains(path)) {
+                // Not 503, because no retry succeeds before the operator acts.
+                throw new HttpStatusException(500, problem.get());
+            }
+            handler.handleCall(call);
+        });
+    }
+
+    /** Adds a route that a standby serves too. */
+    private void addTeamRoute(
+            HttpMethod method, String path, Map<String, Semaphore> permitsByTeam, TeamHandler handler) {
         router.route(method, "/api/v1" + path).handler(HttpCall.createHandler(http -> {
             String team = authenticateTeam(http);
-            ApiCall call = new ApiCall(http, team, lease.findActiveLab().orElseThrow(this::createStandbyRefusal));
             Semaphore permits = permitsByTeam.computeIfAbsent(team, _ -> new Semaphore(MAX_CALLS_PER_TEAM));
             if (!permits.tryAcquire()) {
                 throw new HttpStatusException(
@@ -126,12 +149,7 @@ public final class ApiServer implements AutoCloseable {
                         .response()
                         .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
                         .putHeader("X-Content-Type-Options", "nosniff");
-                Optional<String> problem = call.lab().getRollbackDetector().findProblem();
-                if (problem.isPresent() && !ApiRoutes.PATHS_DURING_ROLLBACK.contains(path)) {
-                    // Not 503, because no retry succeeds before the operator acts.
-                    throw new HttpStatusException(500, problem.get());
-                }
-                handler.handleCall(call);
+                handler.handleCall(http, team);
             } finally {
                 permits.release();
             }

@@ -1,5 +1,11 @@
+import { getActiveUrl, getFailoverSignal } from "./connection.js";
+
 const TOKEN_KEY = "effectcert.token";
 const JSON_TIMEOUT_MS = 30_000;
+// With the refresh interval, this bounds the age of the health that the page shows.
+const LAB_TIMEOUT_MS = 3000;
+// The coordinator itself waits 2 s for a silent node.
+const NODES_TIMEOUT_MS = 5000;
 
 export class ApiError extends Error {
   /**
@@ -37,22 +43,32 @@ export function removeToken() {
 }
 
 /**
- * @param {string[]} segments the path below /api/v1, not yet encoded
- * @param {RequestInit} [options]
- * @param {Record<string, string>} [query]
+ * @param {URL} url
+ * @param {RequestInit} options
  * @returns {Promise<Response>}
  */
-export async function sendRequest(segments, options = {}, query = {}) {
-  const response = await fetch(`api/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(query)}`, {
-    ...options,
-    headers: { Authorization: `Bearer ${getToken()}` },
-  }).catch(() => {
+async function fetchResponse(url, options) {
+  const response = await fetch(url, { ...options, headers: { Authorization: `Bearer ${getToken()}` } }).catch(() => {
     throw new Error("The lab does not answer.");
   });
   if (!response.ok) {
     throw new ApiError(response.status, (await response.json()).error);
   }
   return response;
+}
+
+/**
+ * Sends a request to the active coordinator.
+ * @param {string[]} segments the path below /api/v1, not yet encoded
+ * @param {RequestInit} [options]
+ * @param {Record<string, string>} [query]
+ * @returns {Promise<Response>}
+ */
+export function sendRequest(segments, options = {}, query = {}) {
+  return fetchResponse(
+    new URL(`api/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(query)}`, getActiveUrl()),
+    { ...options, signal: AbortSignal.any([getFailoverSignal(), ...(options.signal ? [options.signal] : [])]) },
+  );
 }
 
 /**
@@ -77,9 +93,22 @@ function preserveSeed(key, value, context) {
   return key === "seed" ? context?.source : value;
 }
 
-/** @returns {Promise<LabStatus>} */
-export function fetchLab() {
-  return fetchJson(["lab"]);
+/**
+ * @param {string} coordinatorUrl
+ * @returns {Promise<LabStatus>}
+ */
+export async function fetchLab(coordinatorUrl) {
+  const signal = AbortSignal.timeout(LAB_TIMEOUT_MS);
+  return (await fetchResponse(new URL("api/v1/lab", coordinatorUrl), { signal })).json();
+}
+
+/**
+ * @param {string} coordinatorUrl
+ * @returns {Promise<NodeSurvey>}
+ */
+export async function fetchNodes(coordinatorUrl) {
+  const signal = AbortSignal.timeout(NODES_TIMEOUT_MS);
+  return (await fetchResponse(new URL("api/v1/nodes", coordinatorUrl), { signal })).json();
 }
 
 /**
@@ -107,11 +136,11 @@ export function fetchFiles(runId) {
 }
 
 /**
- * @param {string} search
+ * @param {Record<string, string>} query
  * @returns {Promise<BuildSummary[]>}
  */
-export function fetchBuilds(search) {
-  return fetchJson(["builds"], { search });
+export function fetchBuilds(query) {
+  return fetchJson(["builds"], query);
 }
 
 /**

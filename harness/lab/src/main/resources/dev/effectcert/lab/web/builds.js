@@ -1,25 +1,21 @@
 import { fetchBuild, fetchBuilds } from "./api.js";
-import { createBadge, createElement, createLink, createSection, createTable, createTime } from "./dom.js";
+import { createBadge, createElement, createLink, createSection, createSelect, createTable, createTime } from "./dom.js";
+import { updateParameters } from "./navigation.js";
 import { createBuildName, createHistoryTable } from "./runs.js";
 
+const CERTIFICATION_FILTERS = { "": "All builds", true: "Only certified", false: "Only not certified" };
+const MAX_LISTED_BUILDS = 100;
+
 /**
- * @param {string} search
+ * @param {Record<string, string>} query `search` and `certified`, as far as they are set
  * @returns {Promise<HTMLElement[]>}
  */
-export async function loadBuildList(search) {
-  const input = createElement("input", [], {
-    type: "search",
-    defaultValue: search,
-    placeholder: "Engine, version, team or digest",
-    ariaLabel: "Search builds",
-  });
-  input.addEventListener("change", () => {
-    location.hash = `#/builds?${new URLSearchParams({ search: input.value })}`;
-  });
+export async function loadBuildList(query) {
+  const builds = await fetchBuilds(query);
   return [
     createSection("builds", "Builds", [
-      createElement("p", input),
-      createTable(await fetchBuilds(search), {
+      createFilter(query),
+      createTable(builds, {
         Build: (build) => createBuildName(build.submission),
         Status: (build) =>
           build.certified
@@ -31,8 +27,30 @@ export async function loadBuildList(search) {
         Team: (build) => createLink("teams", build.submission.team),
         "Last run": (build) => [createTime(build.lastQueuedAt), createElement("small", `${build.runCount} in all`)],
       }),
+      builds.length === MAX_LISTED_BUILDS &&
+        createElement("small", `These are the newest ${MAX_LISTED_BUILDS} builds. Search to find older ones.`),
     ]),
   ];
+}
+
+/**
+ * The values are properties and not attributes, so that a refresh keeps the controls that are on the page.
+ * @param {Record<string, string>} query
+ * @returns {HTMLElement}
+ */
+function createFilter({ search = "", certified = "" }) {
+  const input = createElement("input", [], {
+    type: "search",
+    value: search,
+    placeholder: "Engine, version, team or digest",
+    ariaLabel: "Search builds",
+  });
+  // Not "change", which a click on a row would fire before the click itself.
+  input.addEventListener("input", () => updateParameters({ search: input.value }));
+  const select = createSelect(CERTIFICATION_FILTERS, certified);
+  select.ariaLabel = "Filter by certification";
+  select.addEventListener("change", () => updateParameters({ certified: select.value }));
+  return createElement("search", [input, select]);
 }
 
 /**
@@ -82,6 +100,6 @@ export async function loadBuildView(buildDigest) {
       ],
       { id: "build" },
     ),
-    createSection("history", "Runs", createHistoryTable(runs, new Set())),
+    createSection("history", "Runs", createHistoryTable(runs, [])),
   ];
 }

@@ -36,9 +36,9 @@ export async function loadCompareView(digests) {
 async function loadBuildChoice(digests) {
   const labels = Object.fromEntries([
     ...Object.values(digests).map((digest) => [digest, shortenDigest(digest)]),
-    ...(await fetchBuilds("")).map(({ submission: { buildDigest, engine, engineVersion = "" } }) => [
+    ...(await fetchBuilds({})).map(({ submission: { buildDigest, team, engine, engineVersion = "" } }) => [
       buildDigest,
-      `${engine} ${engineVersion} (${shortenDigest(buildDigest)})`,
+      `${engine} ${engineVersion} (${team}, ${shortenDigest(buildDigest)})`,
     ]),
   ]);
   return createSection(
@@ -47,7 +47,8 @@ async function loadBuildChoice(digests) {
     Object.entries({ before: "Before", after: "After" }).map(([side, caption]) => {
       const select = createSelect({ "": "", ...labels }, digests[side]);
       select.addEventListener("change", () => {
-        location.hash = `#/compare?${new URLSearchParams({ ...digests, [side]: select.value })}`;
+        // In a new history entry, Back would restore this select with its changed value.
+        location.replace(`#/compare?${new URLSearchParams({ ...digests, [side]: select.value })}`);
       });
       return createElement("label", [caption, select]);
     }),
@@ -55,12 +56,15 @@ async function loadBuildChoice(digests) {
 }
 
 /**
+ * A cancelled run was cut short, so its unmet requirements would look like changes of the build.
  * @param {string} buildDigest
  * @returns {Promise<Verdict | undefined>} that of the newest run with the build's outcome, a certifying one if possible
  */
 async function fetchDecisiveVerdict(buildDigest) {
   const { outcome, runs } = await fetchBuild(buildDigest);
-  const candidates = runs.filter(({ completion }) => completion && completion.outcome === outcome);
+  const candidates = runs.filter(
+    ({ completion, cancelRequested }) => completion && completion.outcome === outcome && !cancelRequested,
+  );
   const run = candidates.find(({ completion }) => completion?.certifying) ?? candidates[0];
   return run && fetchVerdict(run.runId);
 }
@@ -73,7 +77,11 @@ async function fetchDecisiveVerdict(buildDigest) {
 async function loadComparison(beforeDigest, afterDigest) {
   const [before, after] = await Promise.all([beforeDigest, afterDigest].map(fetchDecisiveVerdict));
   if (!before || !after) {
-    return createSection("no-comparison", "No comparison yet", "Each build needs a finished run.");
+    return createSection("no-comparison", "No comparison yet", [
+      "Each build needs a finished run that was not cancelled, and a failed build a failed one. See the runs of ",
+      createLink("builds", before ? afterDigest : beforeDigest, `the build ${before ? "After" : "Before"}`),
+      ".",
+    ]);
   }
   const ids = new Set([...after.requirements, ...before.requirements].map((result) => result.id));
   const changedIds = [...ids].filter((id) => findResult(before, id)?.reason !== findResult(after, id)?.reason);

@@ -72,7 +72,7 @@ export function createSelect(labelsByValue, selectedValue) {
   return createElement(
     "select",
     Object.entries(labelsByValue).map(([value, label]) =>
-      createElement("option", label, { value, defaultSelected: value === selectedValue }),
+      createElement("option", label, { value, selected: value === selectedValue }),
     ),
   );
 }
@@ -99,6 +99,19 @@ export function createTable(rows, columns) {
       ),
     ),
   ]);
+}
+
+/**
+ * @param {Record<string, Content>} definitions by term; one without content is left out
+ * @returns {HTMLElement}
+ */
+export function createDefinitions(definitions) {
+  return createElement(
+    "dl",
+    Object.entries(definitions).map(
+      ([term, value]) => value && [createElement("dt", term), createElement("dd", value)],
+    ),
+  );
 }
 
 /**

@@ -1,34 +1,9 @@
 import { fetchRuns } from "./api.js";
-import { createBadge, createElement, createSection, createTable } from "./dom.js";
-import { createHistoryTable, createProgress, fetchFailedDigests, RUN_COLUMNS } from "./runs.js";
+import { createElement, createSection, createTable } from "./dom.js";
+import { createHistoryTable, createProgress, RUN_COLUMNS } from "./runs.js";
 
 const HISTORY_PAGE_SIZE = "25";
 const MAX_PAGE_SIZE = "1000";
-const BYTES_PER_GIB = 2 ** 30;
-
-/**
- * @param {LabStatus} lab
- * @param {Record<string, string>} paging
- * @returns {Promise<HTMLElement[]>}
- */
-export async function loadLabView(lab, paging) {
-  const healthyCount = lab.nodes.filter((node) => node.healthy).length;
-  return [
-    createElement(
-      "section",
-      [
-        createBadge(
-          `${healthyCount} of ${lab.nodes.length} nodes healthy`,
-          healthyCount === lab.nodes.length ? "healthy" : "unhealthy",
-        ),
-        ` ${lab.runningRuns} running and ${lab.queuedRuns} queued, over all teams`,
-      ],
-      { id: "health" },
-    ),
-    ...(await loadRunSections({}, paging)),
-    createSection("nodes", "Nodes", createNodeTable(lab.nodes)),
-  ];
-}
 
 /**
  * @param {string} team
@@ -44,7 +19,7 @@ export async function loadTeamView(team, paging) {
  * @param {Record<string, string>} paging
  * @returns {Promise<HTMLElement[]>}
  */
-async function loadRunSections(filter, paging) {
+export async function loadRunSections(filter, paging) {
   // In the order of a run's life cycle, so that a run which changes state meanwhile is in at least one list.
   const queued = await fetchRuns({ ...filter, state: "queued", limit: MAX_PAGE_SIZE });
   const running = await fetchRuns({ ...filter, state: "running", limit: MAX_PAGE_SIZE });
@@ -67,7 +42,7 @@ async function loadRunSections(filter, paging) {
       }),
     ),
     createSection("history", "History", [
-      createHistoryTable(history.runs, await fetchFailedDigests(history.runs)),
+      createHistoryTable(history.runs, history.failedBuildDigests),
       createElement("p", [
         createPageLink("Newest runs", {}),
         history.nextBefore && [" · ", createPageLink("Older runs", { before: history.nextBefore })],
@@ -83,23 +58,4 @@ async function loadRunSections(filter, paging) {
  */
 function createPageLink(label, paging) {
   return createElement("a", label, { href: `${location.hash.split("?")[0] || "#/"}?${new URLSearchParams(paging)}` });
-}
-
-/**
- * @param {NodeStatus[]} nodes
- * @returns {HTMLElement}
- */
-function createNodeTable(nodes) {
-  return createTable(
-    nodes.toSorted((left, right) => Number(left.healthy) - Number(right.healthy)),
-    {
-      Node: (node) => node.name,
-      Role: (node) => node.role,
-      State: (node) => createBadge(node.state, node.healthy ? "healthy" : "unhealthy"),
-      "Free disk": ({ freeDiskBytes }) =>
-        freeDiskBytes !== undefined && `${(freeDiskBytes / BYTES_PER_GIB).toFixed(1)} GiB`,
-      "In use": ({ used, capacity }) =>
-        used && capacity && `${used.hosts} of ${capacity.hosts} hosts, ${used.runs} of ${capacity.runs} runs`,
-    },
-  );
 }

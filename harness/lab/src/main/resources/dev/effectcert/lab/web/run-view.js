@@ -1,16 +1,17 @@
 import { createButton } from "./actions.js";
-import { fetchFiles, fetchRun, sendRequest } from "./api.js";
-import { createElement, createLink, createSection, createTable, createTime } from "./dom.js";
+import { fetchFiles, fetchRun, fetchRuns, fetchVerdict, sendRequest } from "./api.js";
+import { createDefinitions, createElement, createLink, createSection, createTable, createTime } from "./dom.js";
 import {
   createEngineName,
   createFailedBuildNotice,
   createOutcomeBadge,
   createProgress,
   createSummary,
-  fetchFailedDigests,
+  isCancelled,
 } from "./runs.js";
 
 const REPORT_FILE = "report.html";
+const CERTIFICATE_FILE = "certificate.signed";
 const MAX_VIEWED_BYTES = 1 << 20;
 
 /**
@@ -20,13 +21,14 @@ const MAX_VIEWED_BYTES = 1 << 20;
  */
 export async function loadRunView(runId, path) {
   const run = await fetchRun(runId);
+  const { failedBuildDigests } = await fetchRuns({ buildDigest: run.submission.buildDigest, limit: "1" });
   const isActive = run.state === "queued" || run.state === "running";
   const summary = createElement(
     "section",
     [
       createElement("h1", [createOutcomeBadge(run), " ", createEngineName(run.submission)]),
       createElement("div", isActive ? createProgress(run) : createSummary(run)),
-      createFailedBuildNotice(run, await fetchFailedDigests([run])),
+      createFailedBuildNotice(run, failedBuildDigests),
       createProperties(run),
       isActive && !run.cancelRequested && createButton("Cancel run", () => cancelRun(runId)),
     ],
@@ -48,8 +50,7 @@ export async function loadRunView(runId, path) {
  */
 function createProperties(run) {
   const { submission, completion } = run;
-  /** @type {Record<string, Content>} */
-  const properties = {
+  return createDefinitions({
     Run: run.runId,
     Team: createLink("teams", submission.team),
     Build: createLink("builds", submission.buildDigest, createElement("code", submission.buildDigest)),
@@ -62,24 +63,25 @@ function createProperties(run) {
     "Rerun of": run.rerunOf && createLink("runs", run.rerunOf),
     "Rerun as": completion?.rerunId && createLink("runs", completion.rerunId),
     "Abort cause": completion?.abortCause && createElement("code", completion.abortCause),
-  };
-  return createElement(
-    "dl",
-    Object.entries(properties).map(([name, value]) => value && [createElement("dt", name), createElement("dd", value)]),
-  );
+  });
 }
 
 /**
  * @param {RunStatus} run
  * @returns {Promise<HTMLElement>}
  */
-async function loadFileSection({ runId, evidencePurged }) {
+async function loadFileSection(run) {
+  const { runId, evidencePurged } = run;
   const files = await fetchFiles(runId);
   if (files.length === 0) {
     return createSection("files", "Results", "The lab has no files of this run.");
   }
+  const paths = files.map((file) => file.path);
   return createSection("files", "Results", [
+    paths.includes("verdict.json") && !isCancelled(run) && describeVerdict(await fetchVerdict(runId)),
     createFileLink("View report", runId, REPORT_FILE),
+    paths.includes(CERTIFICATE_FILE) &&
+      createButton(`Download ${CERTIFICATE_FILE}`, () => downloadFile(runId, `files/${CERTIFICATE_FILE}`)),
     createButton("Download reports.zip", () => downloadFile(runId, "reports.zip")),
     evidencePurged
       ? "The evidence and logs were purged."
@@ -101,6 +103,35 @@ async function loadFileSection({ runId, evidencePurged }) {
       }),
     ]),
   ]);
+}
+
+/**
+ * @param {Verdict} verdict
+ * @returns {Content}
+ */
+function describeVerdict({ counts, coverage, diagnosis }) {
+  const taskCount = coverage.tasks?.total;
+  return [
+    diagnosis && createElement("p", diagnosis.duplicates.message),
+    diagnosis?.causes.map((cause) =>
+      createElement(
+        "div",
+        [
+          createElement("strong", cause.description),
+          createDefinitions({
+            Whose: cause.partyName,
+            Example: cause.example && createElement("pre", cause.example, { className: "example" }),
+            "Next step": cause.nextStep,
+          }),
+        ],
+        { className: "cause" },
+      ),
+    ),
+    createElement("p", [
+      `Experiments landed: ${(counts.experiments ?? 0).toLocaleString()}.`,
+      taskCount !== undefined && ` Tasks: ${taskCount.toLocaleString()}.`,
+    ]),
+  ];
 }
 
 /** @param {string} runId */

@@ -1,11 +1,7 @@
-import { fetchBuild } from "./api.js";
 import { createBadge, createElement, createLink, createTable, createTime } from "./dom.js";
 
 const SHORT_DIGEST_LENGTH = 19;
-const BUILD_CACHE_MS = 30_000;
 const MS_PER_MINUTE = 60_000;
-
-let buildCache = { key: "", failedDigests: /** @type {Set<string>} */ (new Set()) };
 
 /** @type {Record<string, (run: RunStatus) => Content>} */
 export const RUN_COLUMNS = {
@@ -46,7 +42,7 @@ export function createEngineName(submission) {
  * @param {RunStatus} run
  * @returns {boolean} whether the cancellation is why the run has no result for its engine
  */
-function isCancelled(run) {
+export function isCancelled(run) {
   return run.state === "cancelled" || (run.cancelRequested && getOutcome(run) === "runner_blocked");
 }
 
@@ -71,13 +67,13 @@ export function createOutcomeBadge(run) {
  * @returns {Content}
  */
 export function createSummary(run) {
-  const cancellation = run.startedAt
-    ? "The run was cancelled before it could be judged, so its verdict is runner_blocked."
-    : "The run was cancelled before it started.";
   return [
     isCancelled(run)
-      ? cancellation
-      : (run.completion?.summary ?? "The verdict is published. Its files are being stored."),
+      ? describeCancellation(run)
+      : [
+          run.completion?.summary ?? "The verdict is published. Its files are being stored.",
+          run.cancelRequested && createElement("small", `${describeCanceller(run)} cancelled this run.`),
+        ],
     [run.problem, ...(run.completion?.warnings ?? [])].map(
       (text) => text && createElement("p", text, { className: "notice blocked" }),
     ),
@@ -86,9 +82,35 @@ export function createSummary(run) {
 
 /**
  * @param {RunStatus} run
+ * @returns {string}
+ */
+function describeCancellation(run) {
+  if (run.state === "cancelled" && run.problem) {
+    return "The lab cancelled this run.";
+  }
+  return run.startedAt
+    ? `${describeCanceller(run)} cancelled this run before it could be judged, so its verdict is runner_blocked.`
+    : `${describeCanceller(run)} cancelled this run before it started.`;
+}
+
+/**
+ * @param {RunStatus} run
+ * @returns {string} the subject of a sentence
+ */
+function describeCanceller({ cancelledBy }) {
+  if (cancelledBy === undefined) {
+    // Releases before 0.5.0 did not record it.
+    return "Its team or the operator";
+  }
+  return cancelledBy === "admin" ? "The operator (admin)" : `Team ${cancelledBy}`;
+}
+
+/**
+ * @param {RunStatus} run
  * @returns {Content}
  */
-export function createProgress({ progress, submission, problem, cancelRequested, state, estimate }) {
+export function createProgress(run) {
+  const { progress, submission, problem, cancelRequested, state, estimate } = run;
   return [
     progress && [
       createBadge(progress.stage, "running"),
@@ -106,7 +128,8 @@ export function createProgress({ progress, submission, problem, cancelRequested,
         }),
     ],
     state === "queued" && estimate && createElement("small", ["Expected start: ", createTime(estimate.start)]),
-    cancelRequested && createElement("small", "Cancellation was requested."),
+    estimate?.end && createElement("small", ["Expected verdict: ", createTime(estimate.end)]),
+    cancelRequested && createElement("small", `${describeCanceller(run)} asked to cancel this run.`),
     problem && createElement("p", problem, { className: "notice blocked" }),
   ];
 }
@@ -147,12 +170,12 @@ function describeRemainingTime(minutes) {
 
 /**
  * @param {RunStatus} run
- * @param {Set<string>} failedDigests
+ * @param {string[]} failedDigests
  * @returns {Content}
  */
 export function createFailedBuildNotice({ submission, completion }, failedDigests) {
   return (
-    failedDigests.has(submission.buildDigest) &&
+    failedDigests.includes(submission.buildDigest) &&
     completion?.outcome !== "fail" &&
     createElement("p", ["This build failed in ", createLink("builds", submission.buildDigest, "another run"), "."], {
       className: "notice fail",
@@ -161,29 +184,8 @@ export function createFailedBuildNotice({ submission, completion }, failedDigest
 }
 
 /**
- * Asks for each build's history, because the run that failed need not be among `runs`.
  * @param {RunStatus[]} runs
- * @returns {Promise<Set<string>>}
- */
-export async function fetchFailedDigests(runs) {
-  const key = JSON.stringify([Math.floor(Date.now() / BUILD_CACHE_MS), runs.map((run) => [run.runId, run.state])]);
-  if (buildCache.key !== key) {
-    /** @type {Set<string>} */
-    const failedDigests = new Set();
-    // One request at a time: the API limits a team's concurrent requests.
-    for (const digest of new Set(runs.map((run) => run.submission.buildDigest))) {
-      if ((await fetchBuild(digest)).outcome === "fail") {
-        failedDigests.add(digest);
-      }
-    }
-    buildCache = { key, failedDigests };
-  }
-  return buildCache.failedDigests;
-}
-
-/**
- * @param {RunStatus[]} runs
- * @param {Set<string>} failedDigests
+ * @param {string[]} failedDigests
  * @returns {HTMLElement}
  */
 export function createHistoryTable(runs, failedDigests) {

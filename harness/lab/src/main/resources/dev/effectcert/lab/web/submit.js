@@ -57,7 +57,7 @@ async function loadConfirmation(entries) {
   const profile = createSelect(PROFILES);
   const seed = createElement("input", [], { inputMode: "numeric", placeholder: "Random" });
   // A second click after a lost response queues no second run.
-  const idempotencyKey = crypto.randomUUID();
+  let idempotencyKey = crypto.randomUUID();
   return createElement("div", [
     createElement("h2", createEngineName(preview)),
     createPathList(`To be uploaded, with ${preview.byteCount.toLocaleString()} bytes`, preview.paths),
@@ -67,6 +67,8 @@ async function loadConfirmation(entries) {
     createButton("Upload and run", async () => {
       const { buildId } = await uploadBuild(await writeRedactedArchive(entries, preview.archivePaths));
       const run = await submitRun({ buildId, profile: profile.value, seed: seed.value.trim() || null, idempotencyKey });
+      // Back restores this form, from which the user may start another run.
+      idempotencyKey = crypto.randomUUID();
       location.hash = `#/runs/${run.runId}`;
     }),
   ]);

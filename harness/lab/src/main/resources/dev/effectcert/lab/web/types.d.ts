@@ -13,12 +13,22 @@ interface NodeStatus {
   capacity?: Capacity;
   used?: Capacity;
 }
-interface LabStatus {
-  caller: string;
+interface NodeSurvey {
   coordinator: string;
+  nodes: NodeStatus[];
+}
+interface StorageUsage {
+  team: string;
+  buildBytes: number;
+  resultBytes: number;
+  limitBytes: number;
+}
+interface LabStatus extends NodeSurvey {
+  caller: string;
   queuedRuns: number;
   runningRuns: number;
-  nodes: NodeStatus[];
+  storage: StorageUsage[];
+  problem?: string;
 }
 interface Submission {
   team: string;
@@ -72,12 +82,14 @@ interface RunStatus {
   progress?: RunProgress;
   problem?: string;
   cancelRequested: boolean;
+  cancelledBy?: string;
   completion?: Completion;
   evidencePurged: boolean;
 }
 interface RunPage {
   runs: RunStatus[];
   nextBefore?: string;
+  failedBuildDigests: string[];
 }
 interface BuildHistory {
   buildDigest: string;
@@ -129,7 +141,27 @@ interface Verdict {
   rulesVersion?: number;
   requirements: RequirementResult[];
   counts: { experiments?: number };
-  coverage: { explainedRepeatCount: number; avoidableRepeatCount?: number };
+  coverage: { explainedRepeatCount: number; avoidableRepeatCount?: number; tasks?: { total: number } };
+  diagnosis?: {
+    duplicates: { message: string };
+    causes: { description: string; partyName: string; example?: string; nextStep: string }[];
+  };
+}
+
+/** What the last check of the lab found. It is empty before the first. */
+interface Health {
+  /** From the active coordinator. */
+  lab?: LabStatus;
+  /** From the active coordinator or, in an outage, from any other. */
+  survey?: NodeSurvey;
+  /** Present if no coordinator that was asked is active. */
+  failures?: { url: string; error: unknown }[];
+}
+
+interface Route {
+  view: string;
+  id: string;
+  parameters: Record<string, string>;
 }
 
 interface TarEntry {

@@ -54,24 +54,43 @@ class TeamRunsTest {
                 .returns(false, BuildSummary::certified);
     }
 
+    @Test
+    void shouldGiveBuildNoOutcomeForCancelledRunUnlessItFailed() {
+        RunRecord cancelled = createRunningRun().withCancellation("admin");
+
+        assertThat(TeamRuns.summarizeBuild(List.of(finishRun(cancelled, Outcome.RUNNER_BLOCKED, true, null)))
+                        .outcome())
+                .isNull();
+        assertThat(TeamRuns.summarizeBuild(List.of(finishRun(cancelled, Outcome.FAIL, true, null)))
+                        .outcome())
+                .isEqualTo(Outcome.FAIL);
+    }
+
+    @Test
+    void shouldKeepTheFirstTeamThatCancelled() {
+        RunRecord cancelled = createRunningRun().withCancellation("admin").withCancellation("red");
+        String stored = RunRecord.FORMAT.encodeValue(finishRun(cancelled, Outcome.RUNNER_BLOCKED, true, null));
+
+        assertThat(RunRecord.FORMAT.decodeValue(stored).cancelledBy()).isEqualTo("admin");
+    }
+
     private static boolean isCertified(RunRecord... runs) {
         return TeamRuns.summarizeBuild(List.of(runs)).certified();
     }
 
     private static RunRecord createRun(Outcome outcome, boolean isCertifying, String rerunId) {
+        return finishRun(createRunningRun(), outcome, isCertifying, rerunId);
+    }
+
+    private static RunRecord createRunningRun() {
         return RunRecord.createQueued(RegistryFixture.createSpec("run", "red", "", ""))
-                .withAllocation(new Allocation(Instant.EPOCH, List.of(), 1))
-                .withCompletion(
-                        new RunArchives.Archive("", 0),
-                        new Completion(
-                                Instant.EPOCH,
-                                outcome,
-                                isCertifying,
-                                "",
-                                "",
-                                null,
-                                rerunId,
-                                List.of(),
-                                Verdict.RULES_VERSION));
+                .withAllocation(new Allocation(Instant.EPOCH, List.of(), 1));
+    }
+
+    private static RunRecord finishRun(RunRecord run, Outcome outcome, boolean isCertifying, String rerunId) {
+        return run.withCompletion(
+                new RunArchives.Archive("", 0),
+                new Completion(
+                        Instant.EPOCH, outcome, isCertifying, "", "", null, rerunId, List.of(), Verdict.RULES_VERSION));
     }
 }

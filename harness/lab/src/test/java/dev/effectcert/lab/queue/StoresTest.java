@@ -50,19 +50,19 @@ class StoresTest extends RegistryFixture {
     void shouldLeaveNoRerunQueuedWhicheverWayCancellationRacesWithPublication() {
         Build build = storeBuild("red", "build", 20);
         startRun("early", build);
-        runs.cancelRun("early");
+        runs.cancelRun("early", "admin");
         assertThat(runs.addRerun("early")).isEmpty();
 
         startRun("between", build);
         runs.addRerun("between");
-        runs.cancelRun("between");
+        runs.cancelRun("between", "admin");
         startEpoch();
         assertThat(runs.addRerun("between")).map(RunRecord::getState).hasValue(RunState.CANCELLED);
 
         startRun("late", build);
         runs.addRerun("late");
         finishRun("late", 0);
-        assertThat(runs.cancelRun("late").getId()).isEqualTo("late-attempt2");
+        assertThat(runs.cancelRun("late", "admin").getId()).isEqualTo("late-attempt2");
         assertThat(runs.listQueue()).isEmpty();
     }
 
@@ -123,8 +123,8 @@ class StoresTest extends RegistryFixture {
         RunStore predecessor = runs;
         startEpoch();
 
-        assertThatThrownBy(() -> predecessor.cancelRun("2-red")).isInstanceOf(RegistryRefusedException.class);
-        assertThatThrownBy(() -> predecessor.cancelRun("2-red")).hasMessageContaining("has ended");
+        assertThatThrownBy(() -> predecessor.cancelRun("2-red", "admin")).isInstanceOf(RegistryRefusedException.class);
+        assertThatThrownBy(() -> predecessor.cancelRun("2-red", "admin")).hasMessageContaining("has ended");
         assertThat(runs.listQueue()).extracting(RunRecord::getId).containsExactly("3-blue", "2-red");
         assertThat(runs.listRunsBefore(runs.getRun("3-blue")))
                 .extracting(RunRecord::getId)
@@ -145,7 +145,7 @@ class StoresTest extends RegistryFixture {
         builds.expireBuilds(Instant.MAX);
         assertThat(builds.findBuild("red", "build")).hasValue(build);
 
-        runs.cancelRun("run");
+        runs.cancelRun("run", "admin");
         builds.expireBuilds(Instant.MAX);
         startEpoch();
         assertThat(builds.findBuild("red", "build")).isEmpty();
@@ -193,7 +193,7 @@ class StoresTest extends RegistryFixture {
         Instant threshold = Instant.now();
         builds.expireBuilds(threshold);
 
-        runs.cancelRun("run");
+        runs.cancelRun("run", "admin");
         builds.expireBuilds(threshold);
 
         assertThat(builds.findBuild("red", "build")).hasValue(build);
@@ -244,7 +244,7 @@ class StoresTest extends RegistryFixture {
         runs.updateRun("run", run -> run.withEvidence(new Archive("evidence", 1)));
         startEpoch();
 
-        assertThat(runs.cancelRun("run").cancelRequested()).isFalse();
+        assertThat(runs.cancelRun("run", "admin").cancelRequested()).isFalse();
     }
 
     @ParameterizedTest
@@ -255,7 +255,7 @@ class StoresTest extends RegistryFixture {
         runs.updateRun(
                 "run", run -> run.withEvidence(new Archive("evidence", 1)).withPublication(completion));
 
-        assertThat(runs.cancelRun("run").cancelRequested()).isEqualTo(outcome != Outcome.PASS);
+        assertThat(runs.cancelRun("run", "admin").cancelRequested()).isEqualTo(outcome != Outcome.PASS);
     }
 
     @Test

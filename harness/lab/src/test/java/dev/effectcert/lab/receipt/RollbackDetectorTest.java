@@ -57,7 +57,7 @@ class RollbackDetectorTest extends RegistryFixture {
     @Test
     void shouldRestoreEachLostFactOnlyOnceTheOperatorAccepts() throws IOException {
         startRun("cancelled");
-        runs.cancelRun("cancelled");
+        runs.cancelRun("cancelled", "admin");
         finishRun(Outcome.RUNNER_BLOCKED);
         runs.addRerun("run");
         await().atMost(Duration.ofMinutes(1))
@@ -82,7 +82,9 @@ class RollbackDetectorTest extends RegistryFixture {
                 .returns(true, RunRecord::hasLostResults);
         assertThat(runs.getRun("run").completion().rerunId()).isEqualTo("run-attempt2");
         assertThat(runs.getRun("run-attempt2").rejection()).contains("submit it again");
-        assertThat(runs.getRun("cancelled").cancelRequested()).isTrue();
+        assertThat(runs.getRun("cancelled"))
+                .returns(true, RunRecord::cancelRequested)
+                .returns("admin", RunRecord::cancelledBy);
     }
 
     @Test
@@ -229,7 +231,7 @@ class RollbackDetectorTest extends RegistryFixture {
         runs.updateRun("run", run -> run.withPublication(completion));
         detector.confirmRun("run", _ -> true);
         if (isCancelled) {
-            runs.cancelRun("run");
+            runs.cancelRun("run", "admin");
             detector.confirmRun("run", _ -> true);
         }
         rollBackTo();
