@@ -130,7 +130,7 @@ class LabPageTest {
             assertThat(browser.driver.getPageSource()).doesNotContain(failedId);
             signIn(browser, lab.loadClientConfig("blue").token());
             browser.clickElement("//a[.='Runs']");
-            browser.awaitText("#history", "None.");
+            browser.awaitText("#history", "No runs yet", "Submit a build");
             browser.clickElement("//a[.='Builds']");
             browser.awaitText("#builds", "None.");
             browser.driver.get(url + "#/runs/" + failedId);

@@ -5,6 +5,15 @@ import { createHistoryTable, createProgress, RUN_COLUMNS } from "./runs.js";
 const HISTORY_PAGE_SIZE = "25";
 const MAX_PAGE_SIZE = "1000";
 
+/** @type {Record<string, (run: RunStatus) => Content>} */
+const ACTIVE_RUN_COLUMNS = {
+  ...RUN_COLUMNS,
+  Profile: ({ submission }) => [
+    createElement("bdi", submission.profile),
+    createElement("small", `${submission.hosts} hosts`),
+  ],
+};
+
 /**
  * @param {string} team
  * @param {Record<string, string>} paging
@@ -29,23 +38,37 @@ export async function loadRunSections(filter, paging) {
     ...paging,
     limit: HISTORY_PAGE_SIZE,
   });
+  if (!paging.before && [queued, running, history].every(({ runs }) => runs.length === 0)) {
+    const link = createElement("a", "Submit a build", { href: "#/submit" });
+    return [
+      createSection("history", "No runs yet", [
+        link,
+        " here, or with ",
+        createElement("code", "effectcert submit"),
+        ".",
+      ]),
+    ];
+  }
   queued.runs.sort((left, right) => (left.queuePosition ?? 0) - (right.queuePosition ?? 0));
   return [
-    createSection("running", "Running", createTable(running.runs, { ...RUN_COLUMNS, Progress: createProgress })),
+    createSection(
+      "running",
+      `Running (${running.runs.length})`,
+      createTable(running.runs, { ...ACTIVE_RUN_COLUMNS, Progress: createProgress }),
+    ),
     createSection(
       "queue",
-      "Queue",
+      `Queue (${queued.runs.length})`,
       createTable(queued.runs, {
-        ...RUN_COLUMNS,
-        Profile: (run) => `${run.submission.profile}, ${run.submission.hosts} hosts`,
+        ...ACTIVE_RUN_COLUMNS,
         Position: (run) => [run.queuePosition !== undefined && `No. ${run.queuePosition}`, createProgress(run)],
       }),
     ),
     createSection("history", "History", [
       createHistoryTable(history.runs, history.failedBuildDigests),
       createElement("p", [
-        createPageLink("Newest runs", {}),
-        history.nextBefore && [" · ", createPageLink("Older runs", { before: history.nextBefore })],
+        paging.before && createPageLink("Newest runs", {}),
+        history.nextBefore && createPageLink("Older runs", { before: history.nextBefore }),
       ]),
     ]),
   ];
@@ -57,5 +80,8 @@ export async function loadRunSections(filter, paging) {
  * @returns {HTMLElement}
  */
 function createPageLink(label, paging) {
-  return createElement("a", label, { href: `${location.hash.split("?")[0] || "#/"}?${new URLSearchParams(paging)}` });
+  return createElement("a", label, {
+    className: "button",
+    href: `${location.hash.split("?")[0] || "#/"}?${new URLSearchParams(paging)}`,
+  });
 }

@@ -127,8 +127,11 @@ export function createProgress(run) {
           className: "notice fail",
         }),
     ],
-    state === "queued" && estimate && createElement("small", ["Expected start: ", createTime(estimate.start)]),
-    estimate?.end && createElement("small", ["Expected verdict: ", createTime(estimate.end)]),
+    state === "queued" &&
+      estimate && [
+        createElement("small", ["Expected start: ", createTime(estimate.start)]),
+        estimate.end && createElement("small", ["Expected verdict: ", createTime(estimate.end)]),
+      ],
     cancelRequested && createElement("small", `${describeCanceller(run)} asked to cancel this run.`),
     problem && createElement("p", problem, { className: "notice blocked" }),
   ];
