@@ -97,6 +97,44 @@ class SimulatedCounterexamplesTest {
                 .assertRepeat(expected);
     }
 
+    /** The rival that took over crashes before its effect, so the successor on record comes much later. */
+    @ParameterizedTest
+    @CsvSource({
+        "2100, UNDETERMINED_REPEAT",
+        "4900, UNDETERMINED_REPEAT",
+        "5000, UNJUSTIFIED_REPEAT",
+        "1000, UNJUSTIFIED_REPEAT"
+    })
+    void shouldSuspectALateGrantOnlyIfAnUnsentExecutionCanHaveTakenOver(long unsentMs, Reason expected) {
+        addLongPoll(scriptStep(), A, -100, 3000)
+                .holdAtGate(A, "first", 3010, 12_000)
+                .holdAtGate(C, "unsent", unsentMs, 9000)
+                .injectFault(CRASH, C, 7000, 8000)
+                .sendEffect(B, "second", 9100)
+                .sendEffect(A, "first", 12_010)
+                .assertRepeat(expected);
+    }
+
+    /** The records of BullMQ 6.7.16, which stops renewing its second execution of a job when the first one ends. */
+    @ParameterizedTest
+    @CsvSource({"false, UNJUSTIFIED_REPEAT", "true, EXPLAINED_REPEAT"})
+    void shouldNotSuspectALateGrantOfAnOwnerThatSucceedsItself(boolean isPaused, Reason expected) {
+        StepScript script = addLongPoll(scriptStep(), A, 3300, 6280)
+                .holdAtGate(A, "first", 50, 12_100)
+                .partitionHost(A, SERVICES, 75, 3250)
+                .holdAtGate(B, "unsent", 3240, 6290)
+                .injectFault(CRASH, B, 3242, 6630)
+                .holdAtGate(A, "second", 6290, 15_460)
+                .sendEffect(A, "first", 12_107)
+                .holdAtGate(A, "third", 15_344, 15_344)
+                .sendEffect(A, "third", 15_346)
+                .sendEffect(A, "second", 15_462);
+        if (isPaused) {
+            script.injectFault(PAUSE, A, 12_200, 15_300);
+        }
+        script.assertRepeat(expected);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "true, 1400, UNDETERMINED_REPEAT",

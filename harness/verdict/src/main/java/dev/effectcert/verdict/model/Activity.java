@@ -10,7 +10,8 @@ import java.util.List;
  * @param gateOpeningNs it was still in the step's body at this time
  * @param attemptTimesNs ascending; empty for an abandoned step
  * @param hasConcurrentSlowAck whether its host was waiting for a slow ack in the second of the last attempt
- * @param followsUnsentExecution whether another execution entered the gate earlier, and sent nothing
+ * @param unsentEntryNs the last gate entry of an execution without an effect, up to one renewal timeout after {@code startNs};
+ *     or minus infinity
  */
 record Activity(
         Recorded<?> start,
@@ -18,7 +19,7 @@ record Activity(
         long gateOpeningNs,
         List<Long> attemptTimesNs,
         boolean hasConcurrentSlowAck,
-        boolean followsUnsentExecution) {
+        long unsentEntryNs) {
 
     boolean hasAttempts() {
         return !attemptTimesNs.isEmpty();

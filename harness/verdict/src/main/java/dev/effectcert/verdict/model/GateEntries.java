@@ -4,7 +4,9 @@ import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.verdict.history.StepRecords;
+import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,5 +31,14 @@ record GateEntries(List<Recorded<GateEntered>> unsent, List<Recorded<GateEntered
                 unsent.stream()
                         .filter(entry -> failedIds.contains(entry.event().executionId()))
                         .toList());
+    }
+
+    /** Returns the latest time, on the clock of {@code agent}, of an unsent entry that can precede {@code limitNs}, or minus infinity. */
+    long findLastUnsentNs(Clocks clocks, int agent, long limitNs) {
+        return unsent.stream()
+                .map(entry -> clocks.convertTime(entry, agent))
+                .filter(time -> time.minNs() <= limitNs)
+                .mapToLong(TimeRange::maxNs)
+                .reduce(-TimeRange.INFINITY_NS, Math::max);
     }
 }

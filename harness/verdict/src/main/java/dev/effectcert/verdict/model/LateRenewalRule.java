@@ -25,14 +25,7 @@ final class LateRenewalRule {
         }
         Ownership owner = handover.owner();
         long intervalNs = Tolerances.getRenewalIntervalNs(timeoutNs);
-        // A long poll that waits for work looks like one whose grant is answered late. The successor would soon follow.
-        TimeRange unseen = new TimeRange(handover.claimNs(), owner.getStartNs());
-        Stream<Fact> lateGrants = owner.claim().longPolls().stream()
-                .filter(_ -> owner.activity().followsUnsentExecution()
-                        || handover.deadlineNs() <= owner.getStartNs() + timeoutNs)
-                .map(poll -> poll.withPeriod(poll.period().intersectRange(unseen)))
-                .filter(poll -> poll.period().getLengthNs() >= intervalNs);
-        List<Fact> delays = Stream.concat(owner.streamStoreDelays(), lateGrants).toList();
+        List<Fact> delays = Stream.concat(owner.streamStoreDelays(), streamLateGrants(handover, timeoutNs)).toList();
         // The request that failed before the gate can have been a renewal.
         Stream<Loss> failedRenewals = owner.streamFacts(Kind.SURVIVED_RESET)
                 .filter(reset -> handover.claimNs() <= reset.getEndNs())
@@ -50,6 +43,23 @@ final class LateRenewalRule {
                                 Tolerances.getRecordedShareNs(timeoutNs)),
                         failedRenewals)
                 .flatMap(losses -> losses);
+    }
+
+    /**
+     * A long poll that waits for work looks like one whose grant is answered late. If that lease had expired, a rival would have begun
+     * within a lease of the owner's start. That rival need not have sent an effect, but it cannot precede the expiry.
+     */
+    private static Stream<Fact> streamLateGrants(Handover handover, long timeoutNs) {
+        Ownership owner = handover.owner();
+        boolean hasTakeover = handover.deadlineNs() <= owner.getStartNs() + timeoutNs
+                || handover.claimNs() + timeoutNs <= owner.activity().unsentEntryNs();
+        if (!hasTakeover) {
+            return Stream.empty();
+        }
+        TimeRange unseen = new TimeRange(handover.claimNs(), owner.getStartNs());
+        return owner.claim().longPolls().stream()
+                .map(poll -> poll.withPeriod(poll.period().intersectRange(unseen)))
+                .filter(poll -> poll.period().getLengthNs() >= Tolerances.getRenewalIntervalNs(timeoutNs));
     }
 
     /**

@@ -124,15 +124,16 @@ final class OwnershipBuilder {
                 .map(attempt -> selectStartNs(attempt, agent))
                 .sorted()
                 .toList();
+        long startNs = certainty.selectDeadlineNs(clocks.convertTime(start, agent));
         return new Activity(
                 start,
-                certainty.selectDeadlineNs(clocks.convertTime(start, agent)),
+                startNs,
                 findGateOpeningNs(attempts, agent),
                 attemptTimesNs,
                 !attemptTimesNs.isEmpty()
                         && history.streams().listSlowAckPeriods(executor.host()).stream()
                                 .anyMatch(period -> period.containsTime(attemptTimesNs.getLast())),
-                gateEntries.unsent().stream().limit(1).anyMatch(entry -> clocks.isBefore(entry, start)));
+                gateEntries.findLastUnsentNs(clocks, agent, startNs + premises.model().getRenewalTimeoutNs()));
     }
 
     private Ownership.Deadlines createDeadlines(TimeRange lifetime, int agent) {
