@@ -15,12 +15,14 @@ import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.PlannedWorkflow.Purpose;
 import dev.effectcert.protocol.manifest.Guarantee;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The first step of a workflow and its successor are reported abandoned at 5 s. The ack timeout is 1 s. */
@@ -156,6 +158,31 @@ class DeliveryFailuresTest {
         script.addEvent(10, new PassingRun(script.history).createAttempt(0, A, "first"))
                 .addEvent(3010, new AckAnomaly(0, A, null, LATE, 3_000_000_000L))
                 .assertReasons(NO_LOST_EFFECT, HARNESS_STALLED, HARNESS_STALLED);
+    }
+
+    /** In a batch, a host that sends in order retries the effect of another experiment first. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 10, 3000, HARNESS_STALLED",
+        "0, 10, 500, LOST_EFFECT",
+        "1, 10, 3000, LOST_EFFECT",
+        "0, -2000, -100, LOST_EFFECT"
+    })
+    void shouldNotFailIfTheAttemptsMayHaveQueuedBehindRefusalsOfAnotherWorkflow(
+            int host, long refusalMs, long completionMs, Reason expected) {
+        var script = scriptAbandonment().holdAtGate(A, "first", 1, 2);
+        var sibling = script.history.scriptScenario(StagedWorkflows.Role.SLOW_STEP);
+        sibling.sendEffect(B, "first", completionMs - 1)
+                .refuseAttempts(new Sender(host, 1), refusalMs)
+                .completeWorkflow(completionMs);
+        script.assertReasons(NO_LOST_EFFECT, expected, expected);
+    }
+
+    @Test
+    void shouldFailIfOnlyAnotherStepOfTheSameWorkflowWasRefused() {
+        var script = scriptAbandonment().holdAtGate(A, "first", 1, 2);
+        script.addEvent(10, new AttemptRefused(script.step + 1, A, "logical", "first", "first", Refusal.UNAVAILABLE))
+                .assertReasons(NO_LOST_EFFECT, LOST_EFFECT);
     }
 
     @Test

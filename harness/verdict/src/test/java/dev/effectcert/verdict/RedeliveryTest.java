@@ -157,6 +157,17 @@ class RedeliveryTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 14500, 0", "0, 14501, 1", "1, 14500, 1"})
+    void shouldAllowAResendThatQueuedBehindAnotherStepsRefusals(int host, long resendMs, int findingCount) {
+        var script = scriptCompletedStep().sendEffect(A, "first", resendMs);
+        script.history
+                .scriptScenario(StagedWorkflows.Role.SLOW_STEP)
+                .refuseAttempts(new Sender(host, 1), 2500, 6000, 9500)
+                .sendEffect(A, "first", 9600);
+        assertThat(script.listFindings(BOUNDED_REDELIVERY)).hasSize(findingCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"8990, 14000, 0", "1999, 14000, 1", "8990, 14001, 1"})
     void shouldRestartTheSilenceAfterALongWaitForAService(long longestWaitMs, long resendMs, int findingCount) {
         var script = scriptCompletedStep()

@@ -11,6 +11,8 @@ import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.FaultEvent;
 import dev.effectcert.evidence.event.FaultEvent.FaultHealed;
@@ -93,6 +95,14 @@ final class StepScript {
         for (long timeMs : timesMs) {
             history.addEvents(
                     timeMs, History.getAgent(sender), new PassingRun(history).createAttempt(step, sender, execution));
+        }
+        return this;
+    }
+
+    StepScript refuseAttempts(Sender sender, long... timesMs) {
+        for (long timeMs : timesMs) {
+            addEvent(
+                    timeMs, new AttemptRefused(step, sender, "step" + step, "refused", "refused", Refusal.UNAVAILABLE));
         }
         return this;
     }

@@ -150,7 +150,7 @@ final class ResendAnalysis {
         return Optional.empty();
     }
 
-    /** Lists what could have delayed {@code resend}, on its clock. It may have queued behind other steps' slow acks. */
+    /** Lists what could have delayed {@code resend}, on its clock. It may have queued behind other steps' slow acks or refusals. */
     private List<TimeRange> listDelays(Recorded<Attempt> previous, Recorded<Attempt> resend) {
         int agent = resend.getAgent();
         List<TimeRange> delays = new ArrayList<>(convertPeriods(step.listHolds().stream(), agent));
@@ -160,8 +160,9 @@ final class ResendAnalysis {
             delays.addAll(convertPeriods(history.processFacts().streamForHost(host, attempt.getAgent()), agent));
             delays.addAll(convertPeriods(
                     history.linkFacts().streamForSender(attempt.event().sender()), agent));
-            history.streams()
-                    .listSlowAckPeriods(host)
+            Stream.concat(
+                            history.streams().listSlowAckPeriods(host).stream(),
+                            history.streams().getRefusalPeriods().getPeriodsByStep(host).values().stream())
                     .forEach(period -> delays.add(clocks.convertRange(period, attempt.getAgent(), agent)));
         }
         return delays;

@@ -122,9 +122,7 @@ public final class LinkFacts {
         for (Fact other : List.copyOf(byEnd.tailMap(period.minNs()).values()).reversed()) {
             if (other.period().overlapsRange(period)) {
                 byEnd.remove(other.period().maxNs());
-                period = new TimeRange(
-                        Math.min(period.minNs(), other.period().minNs()),
-                        Math.max(period.maxNs(), other.period().maxNs()));
+                period = period.spanRange(other.period());
                 records = other.records();
             }
         }

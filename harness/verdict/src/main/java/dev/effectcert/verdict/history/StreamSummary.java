@@ -15,6 +15,7 @@ import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.ClaimBounds;
+import dev.effectcert.verdict.facts.RefusalPeriods;
 import dev.effectcert.verdict.facts.ServingMembers;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class StreamSummary {
     private final BitSets sequencesByAgent = new BitSets();
     private final BitSets invalidSequencesByAgent = new BitSets();
     private final BitSets slowAckSecondsByHost = new BitSets();
+    private final RefusalPeriods refusalPeriods = new RefusalPeriods();
     private final BitSets attemptTicksByHost = new BitSets();
     private final TreeMap<RecordId, InvalidRequest> firstInvalidRequests = new TreeMap<>();
     private final long[] lastRequestNsByAgent;
@@ -116,7 +118,8 @@ public final class StreamSummary {
             }
             case WorkflowNamed naming -> claimBounds.addRecord(naming, record.timeNs());
             case MemberServed served -> servingMembers.addRecord(served, record.timeNs());
-            case ClaimEvent _, AttemptRefused _, AbortedRequest _, LatencySample _ -> {}
+            case AttemptRefused refusal -> refusalPeriods.addRecord(refusal, record.timeNs());
+            case ClaimEvent _, AbortedRequest _, LatencySample _ -> {}
             default -> runRecords.add(record);
         }
     }
@@ -138,6 +141,7 @@ public final class StreamSummary {
         sequencesByAgent.addAll(other.sequencesByAgent);
         invalidSequencesByAgent.addAll(other.invalidSequencesByAgent);
         slowAckSecondsByHost.addAll(other.slowAckSecondsByHost);
+        refusalPeriods.addAll(other.refusalPeriods);
         attemptTicksByHost.addAll(other.attemptTicksByHost);
         other.firstInvalidRequests.forEach(this::addInvalidRequest);
         for (int agent = 0; agent < lastRequestNsByAgent.length; agent++) {
@@ -145,6 +149,10 @@ public final class StreamSummary {
             lastClosingAttemptNsByAgent[agent] =
                     Math.max(lastClosingAttemptNsByAgent[agent], other.lastClosingAttemptNsByAgent[agent]);
         }
+    }
+
+    public RefusalPeriods getRefusalPeriods() {
+        return refusalPeriods;
     }
 
     public ServingMembers getServingMembers() {

@@ -25,7 +25,8 @@ final class LateRenewalRule {
         }
         Ownership owner = handover.owner();
         long intervalNs = Tolerances.getRenewalIntervalNs(timeoutNs);
-        List<Fact> delays = Stream.concat(owner.streamStoreDelays(), streamLateGrants(handover, timeoutNs)).toList();
+        List<Fact> delays = Stream.concat(owner.streamStoreDelays(), streamLateGrants(handover, timeoutNs))
+                .toList();
         // The request that failed before the gate can have been a renewal.
         Stream<Loss> failedRenewals = owner.streamFacts(Kind.SURVIVED_RESET)
                 .filter(reset -> handover.claimNs() <= reset.getEndNs())

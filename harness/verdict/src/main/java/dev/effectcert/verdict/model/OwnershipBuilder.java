@@ -133,7 +133,8 @@ final class OwnershipBuilder {
                 !attemptTimesNs.isEmpty()
                         && history.streams().listSlowAckPeriods(executor.host()).stream()
                                 .anyMatch(period -> period.containsTime(attemptTimesNs.getLast())),
-                gateEntries.findLastUnsentNs(clocks, agent, startNs + premises.model().getRenewalTimeoutNs()));
+                gateEntries.findLastUnsentNs(
+                        clocks, agent, startNs + premises.model().getRenewalTimeoutNs()));
     }
 
     private Ownership.Deadlines createDeadlines(TimeRange lifetime, int agent) {

@@ -71,6 +71,11 @@ public record TimeRange(long minNs, long maxNs) {
         return new TimeRange(minNs + offsetNs, maxNs + offsetNs);
     }
 
+    /** Returns the smallest range that contains this one and {@code other}. */
+    public TimeRange spanRange(TimeRange other) {
+        return new TimeRange(Math.min(minNs, other.minNs), Math.max(maxNs, other.maxNs));
+    }
+
     public TimeRange intersectRange(TimeRange other) {
         return new TimeRange(Math.max(minNs, other.minNs), Math.min(maxNs, other.maxNs));
     }
