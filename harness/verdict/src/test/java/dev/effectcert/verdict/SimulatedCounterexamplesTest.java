@@ -115,11 +115,34 @@ class SimulatedCounterexamplesTest {
                 .assertRepeat(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "6290, false, UNDETERMINED_REPEAT",
+        "15000, false, UNJUSTIFIED_REPEAT",
+        "15000, true, UNDETERMINED_REPEAT"
+    })
+    void shouldLetALateGrantEndASecondExecutionOfItsHostOnlyIfThatShowsAtOnce(
+            long secondMs, boolean isSilent, Reason expected) {
+        StepScript script = addLongPoll(scriptStep(), A, 3260, 6280)
+                .holdAtGate(A, "first", 50, 60)
+                .sendEffect(A, "first", 70)
+                .partitionHost(A, SERVICES, 75, 3250)
+                .holdAtGate(B, "third", 6000, 6000)
+                .sendEffect(B, "third", 6010)
+                .holdAtGate(A, "second", secondMs, secondMs)
+                .sendEffect(A, "second", secondMs + 10);
+        if (isSilent) {
+            script.stallHost(A, 4500, 5500);
+        }
+        script.assertRepeat(expected);
+    }
+
     /** The records of BullMQ 6.7.16, which stops renewing its second execution of a job when the first one ends. */
     @ParameterizedTest
     @CsvSource({"false, UNJUSTIFIED_REPEAT", "true, EXPLAINED_REPEAT"})
     void shouldNotSuspectALateGrantOfAnOwnerThatSucceedsItself(boolean isPaused, Reason expected) {
-        StepScript script = addLongPoll(scriptStep(), A, 3300, 6280)
+        StepScript script = addLongPoll(scriptStep(), A, 4300, 6280)
+                .delayService(A, "poll", 3260, 4290, 1030)
                 .holdAtGate(A, "first", 50, 12_100)
                 .partitionHost(A, SERVICES, 75, 3250)
                 .holdAtGate(B, "unsent", 3240, 6290)

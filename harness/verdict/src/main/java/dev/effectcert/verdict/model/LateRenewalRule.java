@@ -24,40 +24,38 @@ final class LateRenewalRule {
             return Stream.empty();
         }
         Ownership owner = handover.owner();
-        long intervalNs = Tolerances.getRenewalIntervalNs(timeoutNs);
-        List<Fact> delays = Stream.concat(owner.streamStoreDelays(), streamLateGrants(handover, timeoutNs))
-                .toList();
+        List<Fact> delays = owner.streamStoreDelays().toList();
+        long firstExpiryNs = handover.claimNs() + timeoutNs;
+        long requiredNs = Tolerances.getRecordedShareNs(Tolerances.getRenewalIntervalNs(timeoutNs));
+        Stream<Loss> grantExpiries = streamLateGrants(handover, timeoutNs)
+                .flatMap(poll -> streamExpiries(handover, List.of(poll), firstExpiryNs, requiredNs));
         // The request that failed before the gate can have been a renewal.
         Stream<Loss> failedRenewals = owner.streamFacts(Kind.SURVIVED_RESET)
                 .filter(reset -> handover.claimNs() <= reset.getEndNs())
                 .map(reset -> handover.createLoss(TYPE, handover.findExpiryNs(reset, timeoutNs), reset));
         return Stream.of(
+                        streamExpiries(handover, delays, firstExpiryNs, requiredNs),
+                        grantExpiries,
                         streamExpiries(
-                                handover,
-                                delays,
-                                handover.claimNs() + timeoutNs,
-                                Tolerances.getRecordedShareNs(intervalNs)),
-                        streamExpiries(
-                                handover,
-                                owner.streamStoreDelays().toList(),
-                                handover.findOwnClaimNs(),
-                                Tolerances.getRecordedShareNs(timeoutNs)),
+                                handover, delays, handover.findOwnClaimNs(), Tolerances.getRecordedShareNs(timeoutNs)),
                         failedRenewals)
                 .flatMap(losses -> losses);
     }
 
     /**
      * A long poll that waits for work looks like one whose grant is answered late. If that lease had expired, a rival would have begun
-     * within a lease of the owner's start. That rival need not have sent an effect, but it cannot precede the expiry.
+     * within a lease of the owner's start. That rival need not have sent an effect, but it cannot precede the poll or the expiry.
      */
     private static Stream<Fact> streamLateGrants(Handover handover, long timeoutNs) {
         Ownership owner = handover.owner();
-        boolean hasTakeover = handover.deadlineNs() <= owner.getStartNs() + timeoutNs
-                || handover.claimNs() + timeoutNs <= owner.activity().unsentEntryNs();
-        if (!hasTakeover) {
+        // The search itself rejects a loss after the deadline.
+        long takeoverNs = handover.deadlineNs() <= owner.getStartNs() + timeoutNs
+                ? TimeRange.INFINITY_NS
+                : owner.activity().unsentEntryNs();
+        if (takeoverNs < handover.claimNs() + timeoutNs) {
             return Stream.empty();
         }
-        TimeRange unseen = new TimeRange(handover.claimNs(), owner.getStartNs());
+        TimeRange unseen = new TimeRange(handover.claimNs(), Math.min(owner.getStartNs(), takeoverNs));
         return owner.claim().longPolls().stream()
                 .map(poll -> poll.withPeriod(poll.period().intersectRange(unseen)))
                 .filter(poll -> poll.period().getLengthNs() >= Tolerances.getRenewalIntervalNs(timeoutNs));

@@ -45,9 +45,13 @@ public record Loss(Type type, Sender executor, long timeNs, long nextClaimNs, Fa
         return new Loss(type, executor, timeNs, Math.max(timeNs, claimNs), cause);
     }
 
-    /** Returns whether one period of disturbance cost one process both executions. */
-    boolean overlapsLoss(Loss earlier) {
-        return executor.equals(earlier.executor) && cause.period().overlapsRange(earlier.cause.period());
+    /**
+     * Returns whether the process of {@code earlier} loses a second execution without a further disturbance on record. Every
+     * idle host has a long poll, so that is none.
+     */
+    boolean lacksOwnDisturbance(Loss earlier) {
+        return executor.equals(earlier.executor)
+                && (cause.kind() == Fact.Kind.LONG_POLL || cause.period().overlapsRange(earlier.cause.period()));
     }
 
     /** Causes with a common record are one event, as are the connections that one hold ended. */

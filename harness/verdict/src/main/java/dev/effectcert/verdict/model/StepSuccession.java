@@ -135,10 +135,10 @@ final class StepSuccession implements Matcher.Succession<Ownership, Chain> {
                 .flatMap(rule -> rule.apply(handover))
                 .filter(loss ->
                         loss.timeNs() <= limitNs && earlierLosses.stream().noneMatch(loss::isUsedUpBy))
-                // A late start leaves doubt, unless the same fact is to end a second execution of that process.
+                // A late start leaves doubt, unless that process is to lose a second execution to no new disturbance.
                 .filter(loss -> handover.startsInTime(loss, outboxDelayNs)
                         || (handover.mayStartLate(loss)
-                                && earlierLosses.stream().noneMatch(loss::overlapsLoss)))
+                                && earlierLosses.stream().noneMatch(loss::lacksOwnDisturbance)))
                 .toList();
     }
 
