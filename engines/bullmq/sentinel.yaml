@@ -5,6 +5,8 @@ guarantee: effectively-once
 files: [host.js, effectcert.js, redis-member.sh, package.json, node_modules]
 timings:
   takeoverTimeout: 2s
+  # A worker times its renewals by its wall clock.
+  clockSkewTolerance: 1s
   # Sentinel waits 8 s before it makes a returning primary a replica.
   recoveryDeadline: 20s
   ackTimeout: 1s

@@ -6,6 +6,8 @@ capabilities: [step-retries, timers, schedules]
 timings:
   # A lock lasts 3 s, and is renewed when it is 250 to 500 ms old.
   takeoverTimeout: 2s
+  # A worker times its renewals by its wall clock.
+  clockSkewTolerance: 1s
   recoveryDeadline: 12s
   ackTimeout: 1s
   # The lock, and two checks for stalled jobs.
