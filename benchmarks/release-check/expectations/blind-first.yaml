@@ -1,6 +1,6 @@
 # The expected outcomes are model-labelled.
 engines:
-  - {engine: ../blind/first/asynchronous-commit.yaml, outcome: fail, experiment: experiments/resubmission-after-service-crash.json}
+  - {engine: ../blind/first/asynchronous-commit.yaml, outcome: fail, profile: profiles/service-crashes.yaml}
   - {engine: ../blind/first/checkpoint-only-renewal.yaml, outcome: fail, scenarios: [slow-step]}
   - {engine: ../blind/first/completed-job-rescue.yaml, outcome: fail, experiment: experiments/crash-at-step-13.json}
   - {engine: ../blind/first/concurrent-commit-and-send.yaml, outcome: fail, scenarios: [pause/after-claim]}
