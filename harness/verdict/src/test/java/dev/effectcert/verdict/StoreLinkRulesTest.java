@@ -26,6 +26,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
@@ -111,6 +112,21 @@ class StoreLinkRulesTest {
                 .partitionHost(A, SERVICES, 11, 400)
                 .sendEffect(A, "second", 1600)
                 .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    /** No record says which request is the completion write. The lost reply that precedes this execution excuses nothing. */
+    @Test
+    void limitBriefHoldOfAnyRequestAfterTheEffectLeavesDoubt() {
+        StepScript script = scriptStep()
+                .resetConnection(A, RequestState.PENDING, 19)
+                .addEvent(22, new ConnectionReopened(A, StepScript.STORE))
+                .holdAtGate(A, "first", 26, 26)
+                .sendEffect(A, "first", 27)
+                .holdAtGate(A, "second", 130, 130)
+                .sendEffect(A, "second", 131);
+        script.assertRepeat(UNJUSTIFIED_REPEAT);
+
+        script.holdRequest(A, 0, false, 37, 130).assertRepeat(UNDETERMINED_REPEAT);
     }
 
     @ParameterizedTest
