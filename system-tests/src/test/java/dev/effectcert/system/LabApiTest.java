@@ -100,6 +100,10 @@ class LabApiTest {
         LabFixture.waitUntil(
                 "healthy nodes", () -> client.getLab().nodes().stream().allMatch(NodeStatus::healthy));
         assertRefusal(422, "do not fit", () -> client.submitRun(createRequest(build, "certification", "a")));
+        RunRequest longRequest =
+                new RunRequest(build.buildId(), null, "{extends: quick, windows: {quietFloor: 8h30m}}", null, "a");
+        assertRefusal(422, "limits.byTeam.red.runDuration", () -> client.submitRun(longRequest));
+        assertRefusal(422, "limits.byTeam.red.runDuration", () -> client.estimateRun(longRequest));
         assertRefusal(422, "timings.ackTimeout", () -> client.estimateRun(createRequest(slow, "quick", "a")));
         assertThat(client.estimateRun(createRequest(build, "thorough", "a")).duration())
                 .isGreaterThan(

@@ -2,8 +2,8 @@ package dev.effectcert.cli.client;
 
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunProgress;
+import dev.effectcert.coordinator.task.Capacity;
 import dev.effectcert.lab.api.BuildHistory;
-import dev.effectcert.lab.api.Capacity;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.LabStatus;
 import dev.effectcert.lab.api.NodeStatus;

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * assumptions below with measurements as a run goes on. Times are in seconds. Not thread-safe.
  */
 public final class RunModel {
+    /** Stands for the seed of a run that has none yet. */
+    public static final long TYPICAL_SEED = 1;
+
     // These are typical of the adapters in engines/; see journal/estimates.md.
     private static final int EFFECTS_PER_CORE_SECOND = 170;
     /** Beyond this, the machine of the services bounds the load. */
@@ -63,8 +66,13 @@ public final class RunModel {
      * @throws dev.effectcert.protocol.InvalidInputException if {@code profile} does not admit {@code manifest}
      */
     public static RunEstimate estimateRun(Manifest manifest, Profile profile, int coreCount) {
-        RunDescription run = new RunDescription("estimate", "", "", 1, manifest, profile, 1, 1, 1);
-        return new RunModel(run, run.createPlan(), coreCount).estimateRun();
+        return estimateRun(Plan.create(TYPICAL_SEED, profile, manifest), coreCount);
+    }
+
+    public static RunEstimate estimateRun(Plan plan, int coreCount) {
+        RunDescription run =
+                new RunDescription("estimate", "", "", TYPICAL_SEED, plan.getManifest(), plan.getProfile(), 1, 1, 1);
+        return new RunModel(run, plan, coreCount).estimateRun();
     }
 
     public RunEstimate estimateRun() {

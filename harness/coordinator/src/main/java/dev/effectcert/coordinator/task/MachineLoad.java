@@ -31,6 +31,9 @@ final class MachineLoad {
      */
     boolean isSparedFromCells;
 
+    /** Whether it has a part of such a load, spared or not. */
+    boolean hasExclusiveWork;
+
     /** Whether the services of such a load have this machine to themselves. */
     boolean isReservedForServices;
 
@@ -80,6 +83,11 @@ final class MachineLoad {
 
     boolean hasRoomForMainTask() {
         return !isReservedForServices && mainTaskCount < machine.capacity().maxMainTaskCount();
+    }
+
+    Capacity getMainCapacity() {
+        return new Capacity(
+                machine.capacity().maxHostCount(), machine.capacity().maxMainTaskCount());
     }
 
     int countFreeHosts() {

@@ -75,7 +75,7 @@ public record TaskRecord(
     /** Counts the items that this cell must repeat before its quiet window, if it takes a further one. */
     int countRepetitions() {
         return (int) attempts.stream()
-                .filter(attempt -> attempt.item().listJobs().stream().anyMatch(Job::isErasedByNextJob))
+                .filter(attempt -> attempt.item().hasJob(Job::isErasedByNextJob))
                 .count();
     }
 

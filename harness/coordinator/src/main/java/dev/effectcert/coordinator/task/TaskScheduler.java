@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives queued items to agents. Main work starts in the order of submission, as soon as its hosts fit. Of the cell items, those
+ * Gives queued items to agents. Main work starts as {@link MainPlacer} allows. Of the cell items, those
  * of the team that uses the fewest slots go next, with its oldest run. A cell takes items until its run has none left or another
  * team needs its room, so that they share one quiet window. An instance makes one pass.
  */
@@ -112,6 +112,7 @@ final class TaskScheduler {
                 load.hostCount += HostPlacement.countHosts(
                         run.groupSizes(), index, task.members().size(), task.hasServiceAgent());
                 load.isReservedForServices |= index == 0 && task.hasServiceAgent() && task.hasRunningItem();
+                load.hasExclusiveWork |= task.hasRunningItem() && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
                 load.isSparedFromCells |= (index == 0 || task.hasServiceAgent())
                         && task.hasRunningItem()
                         && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
@@ -168,33 +169,15 @@ final class TaskScheduler {
         }
     }
 
-    /** No main work overtakes one that waits for room, unless that needs more than the lab has now. */
     private void startMainWork(List<ScheduledRun> runs) {
-
+        MainPlacer placer = new MainPlacer(List.copyOf(loads.values()), pendingAgentCount, runs.size());
         for (ScheduledRun run : runs) {
             for (WorkItem item : table.getCoverage(run.runId()).queuedItems().stream()
                     .filter(WorkItem::needsMachines)
                     .toList()) {
-                List<MachineLoad> machines = loads.values().stream()
-                        .filter(load -> load.acceptsRun(run))
-                        .toList();
-                int minCount = Math.max(1, Math.min(item.machineCount(), machines.size() + pendingAgentCount));
-                Optional<MainLayout> layout = MainLayout.packHosts(run, minCount, machines)
-                        .map(packed -> packed.spreadHosts(run, machines, runs.size()));
-                if (layout.isPresent()) {
-                    addMainTask(table.addTask(
-                            run.runId(),
-                            layout.get().listMembers(),
-                            layout.get().hasServiceAgent(),
-                            item));
-                } else if (HostPlacement.selectMachines(
-                                run.groupSizes(),
-                                minCount,
-                                machines,
-                                load -> load.machine.capacity().maxHostCount())
-                        .isPresent()) {
-                    return;
-                }
+                placer.placeWork(run, item)
+                        .ifPresent(layout -> addMainTask(
+                                table.addTask(run.runId(), layout.listMembers(), layout.hasServiceAgent(), item)));
             }
         }
     }

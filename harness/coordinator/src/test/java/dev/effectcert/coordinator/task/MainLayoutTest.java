@@ -62,6 +62,27 @@ class MainLayoutTest {
     }
 
     @Test
+    void shouldKeepOneOfTenMachinesForSmallerWorkThatOvertakes() {
+        List.of("large-1", "large-2", "large-3")
+                .forEach(runId -> addRun(runId, ScheduledRun.LoadPolicy.EXCLUSIVE, false));
+        table.activateRun(
+                new ScheduledRun(
+                        "small",
+                        "blue",
+                        Instant.EPOCH.plusSeconds(1),
+                        List.of(new WorkItem("main", 1)),
+                        List.of(8),
+                        ScheduledRun.LoadPolicy.AFTER_CELLS,
+                        Duration.ofHours(1)),
+                0);
+
+        List<TaskRecord> tasks = scheduleTasks(10, 50);
+
+        assertThat(tasks).extracting(task -> task.id().runId()).containsExactly("large-1", "large-2", "small");
+        assertThat(tasks.getLast().members()).extracting(TaskMember::agent).containsExactly("agent-9");
+    }
+
+    @Test
     void shouldPlaceNoHostsBesideTheServicesUntilTheirLoadHasEnded() {
         addRun("first", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
         TaskRecord first = scheduleTasks(8, 50).getFirst();

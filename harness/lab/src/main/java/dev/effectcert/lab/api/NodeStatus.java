@@ -1,5 +1,6 @@
 package dev.effectcert.lab.api;
 
+import dev.effectcert.coordinator.task.Capacity;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostsByAgent empty until the run is admitted
  * @param progress present while the run is running or published
  * @param problem a failure or a shortage of the lab that delays the run, or why the lab cancelled it
- * @param cancelledBy the team that asked for the cancellation, which may be {@code admin}
+ * @param cancelledBy the team that asked for the cancellation, which may be {@code admin}, or a phrase that begins with "the lab"
  */
 public record RunStatus(
         String runId,

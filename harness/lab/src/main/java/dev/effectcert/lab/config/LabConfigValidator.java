@@ -40,9 +40,26 @@ final class LabConfigValidator {
         checks.requireRange(
                 "limits.buildRetention", limits.buildRetention(), Duration.ofSeconds(10), Duration.ofDays(3650));
         checks.requireRange("limits.queuedRunsPerTeam", limits.queuedRunsPerTeam(), 1, 1000);
+        validateRunLimits("limits.", new RunLimits(limits.runDuration(), limits.runCoreHours()));
+        limits.byTeam().forEach((team, runLimits) -> {
+            checks.require(
+                    team.equals(LabConfig.ADMIN) || config.teams().contains(team),
+                    "limits.byTeam",
+                    "\"" + team + "\" is not in teams");
+            validateRunLimits("limits.byTeam." + team + ".", runLimits);
+        });
         checks.requireRange("limits.reruns", limits.reruns(), 0, 10);
         checks.requireRange("limits.leaseTimeout", limits.leaseTimeout(), Duration.ofSeconds(1), Duration.ofHours(1));
         checks.requireRange("limits.outageTimeout", limits.outageTimeout(), Duration.ofSeconds(5), Duration.ofHours(1));
+    }
+
+    private void validateRunLimits(String path, RunLimits limits) {
+        if (limits.runDuration() != null) {
+            checks.requireRange(
+                    path + "runDuration", limits.runDuration(), Duration.ofSeconds(1), Duration.ofDays(365));
+        }
+        checks.require(
+                limits.runCoreHours() == null || limits.runCoreHours() > 0, path + "runCoreHours", "must be positive");
     }
 
     private void validateShard(String field, List<NodeConfig.Witness> witnesses) {

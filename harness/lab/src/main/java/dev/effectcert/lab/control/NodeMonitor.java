@@ -2,8 +2,8 @@ package dev.effectcert.lab.control;
 
 import dev.effectcert.agent.api.TaskClient;
 import dev.effectcert.coordinator.TaskCoordinator;
+import dev.effectcert.coordinator.task.Capacity;
 import dev.effectcert.lab.agent.RunDirectories;
-import dev.effectcert.lab.api.Capacity;
 import dev.effectcert.lab.api.NodeRole;
 import dev.effectcert.lab.api.NodeStatus;
 import dev.effectcert.lab.config.LabConfig;
@@ -13,6 +13,7 @@ import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.transport.Address;
@@ -46,11 +47,14 @@ final class NodeMonitor implements AutoCloseable {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
     private static final NodeHealth UNREACHABLE = new NodeHealth(false, "unreachable", -1, null);
+    /** For an agent that has not answered in this epoch. A low guess would refuse runs that are within their limits. */
+    private static final int ASSUMED_CORE_COUNT = 32;
 
     private final LabConfig config;
     private final RunStore store;
     private final JsonClient client;
     private final Map<String, NodeHealth> reports = new ConcurrentHashMap<>();
+    private final Map<String, Integer> coreCountsByName = new ConcurrentHashMap<>();
     private final TaskCoordinator coordinator;
     private final AgentHealth agentHealth;
     private final MainHosts mainHosts;
@@ -131,8 +135,8 @@ final class NodeMonitor implements AutoCloseable {
             NodeHealth health = getHealth(node);
             NodeHealth.AgentDetails details = health.agent();
             if (health.healthy() && details != null) {
-                agents.add(new AgentPool.Agent(
-                        node.name(), node.address(), details.coreCount(), details.capacity(), sumUsage(node)));
+                agents.add(new AgentPool.Agent(node.name(), node.address(), details.coreCount(), details.capacity())
+                        .withUsage(sumUsage(node, spec -> !spec.isSmall()), sumUsage(node, RunSpec::isSmall)));
             }
         }
         return new AgentPool(agents);
@@ -146,7 +150,8 @@ final class NodeMonitor implements AutoCloseable {
                     Capacity capacity = details != null
                             ? details.capacity()
                             : new Capacity(Objects.requireNonNullElse(node.maxHosts(), Integer.MAX_VALUE), 1);
-                    return new AgentPool.Agent(node.name(), node.address(), 1, capacity, Capacity.ZERO);
+                    int coreCount = coreCountsByName.getOrDefault(node.name(), ASSUMED_CORE_COUNT);
+                    return new AgentPool.Agent(node.name(), node.address(), coreCount, capacity);
                 })
                 .toList());
     }
@@ -194,7 +199,7 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private NodeStatus describeNode(NodeConfig node) {
-        return describeNode(node, getHealth(node), node.getRole() == NodeRole.AGENT ? sumUsage(node) : null);
+        return describeNode(node, getHealth(node), node.getRole() == NodeRole.AGENT ? sumUsage(node, _ -> true) : null);
     }
 
     static NodeStatus describeNode(NodeConfig node, NodeHealth health, @Nullable Capacity used) {
@@ -221,11 +226,13 @@ final class NodeMonitor implements AutoCloseable {
                         .anyMatch(share -> share.agent().equals(agent.name())));
     }
 
-    private Capacity sumUsage(NodeConfig agent) {
+    private Capacity sumUsage(NodeConfig agent, Predicate<RunSpec> isCounted) {
         int hostCount = store.listRunsOnAgents()
+                .filter(run -> isCounted.test(run.spec()))
                 .mapToInt(run -> mainHosts.countHosts(run).getOrDefault(agent.address(), 0))
                 .sum();
-        return new Capacity(hostCount, (int) listRunsOn(agent).count());
+        return new Capacity(hostCount, (int)
+                listRunsOn(agent).filter(run -> isCounted.test(run.spec())).count());
     }
 
     private void pollNode(NodeConfig node) {
@@ -235,6 +242,7 @@ final class NodeMonitor implements AutoCloseable {
             LOG.info("Node {} is {}", node.name(), health.state());
         }
         if (health.agent() != null) {
+            coreCountsByName.put(node.name(), health.agent().coreCount());
             agentHealth.recordHealth(node.address(), health.healthy());
             coordinator.addAgent(node.address());
             // A final state never changes, so this is safe even if another coordinator has taken over.

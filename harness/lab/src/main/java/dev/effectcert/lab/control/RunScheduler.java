@@ -1,12 +1,11 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.RunProgress;
+import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.lab.api.Estimate;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.AgentPool;
-import dev.effectcert.lab.queue.Allocation;
-import dev.effectcert.lab.queue.FairQueue;
 import dev.effectcert.lab.queue.QueueForecast;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
@@ -41,11 +40,13 @@ final class RunScheduler implements AutoCloseable {
 
     RunScheduler(LabContext lab) {
         this.lab = lab;
+        RunTimeouts timeouts = new RunTimeouts(lab.store(), lab.config().limits());
         task = new PeriodicTask("scheduler", INTERVAL, () -> {
             if (lab.rollbacks().findProblem().isEmpty()) {
                 startTaskLoop();
                 admitRuns();
                 startWorkers();
+                timeouts.addInterval(INTERVAL, this::isWorking);
                 deleteFinishedTasks();
             }
         });
@@ -61,7 +62,7 @@ final class RunScheduler implements AutoCloseable {
             return _ -> Optional.of("a witness shard has no healthy majority");
         }
         AgentPool pool = lab.nodes().getAgentPool();
-        return pool::describeShortage;
+        return spec -> pool.describeShortage(spec.groupSizes());
     }
 
     /** Returns the estimates for the running runs and the first runs of {@code orderedQueue}, by run id. */
@@ -125,14 +126,24 @@ final class RunScheduler implements AutoCloseable {
     private void admitRuns() {
         while (lab.store().listRuns(RunState.QUEUED).findAny().isPresent()
                 && lab.nodes().isWitnessAvailable()) {
-            AgentPool pool = lab.nodes().getAgentPool();
-            Optional<RunRecord> next = FairQueue.findNext(lab.store().listQueue(), pool);
-            Optional<Allocation> allocation = next.flatMap(run -> pool.allocateRun(run.spec()));
-            if (allocation.isEmpty()) {
+            Optional<AgentPool.Admission> next = lab.nodes()
+                    .getAgentPool()
+                    .findNext(lab.store().listQueue().stream()
+                            .map(RunRecord::spec)
+                            .toList());
+            if (next.isEmpty()) {
                 return;
             }
-            lab.store().updateRun(next.orElseThrow().getId(), run -> run.withAllocation(allocation.get()));
+            lab.store()
+                    .updateRun(
+                            next.get().spec().runId(),
+                            run -> run.withAllocation(next.get().allocation()));
         }
+    }
+
+    private boolean isWorking(String runId) {
+        return lab.nodes().isWitnessAvailable()
+                && lab.tasks().getStore().listTasks(runId).stream().anyMatch(TaskRecord::holdsLease);
     }
 
     private void startWorkers() {

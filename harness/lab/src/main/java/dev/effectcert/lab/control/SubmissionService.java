@@ -8,6 +8,7 @@ import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.Submission;
+import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
@@ -77,23 +78,26 @@ public final class SubmissionService {
     /** Estimates the run of {@code request} on the idle lab, and queues nothing. */
     public synchronized RunEstimate estimateRun(String team, RunRequest request) {
         Build build = getBuild(team, "buildId", Objects.requireNonNullElse(request.buildId(), ""));
-        return RunModel.estimateRun(
-                build.manifest(),
-                loadFittingProfile(request),
-                lab.nodes().getMaximumPool().countCores());
+        return estimateRun(team, build.manifest(), loadProfile(request));
+    }
+
+    /** Estimates a run on the idle lab. Throws what a submission would, if the run exceeds the lab or the limits of {@code team}. */
+    public synchronized RunEstimate estimateRun(String team, Manifest manifest, Profile profile) {
+        checkHeap(profile);
+        return estimateWithinLimits(team, Plan.create(RunModel.TYPICAL_SEED, profile, manifest));
     }
 
     private RunSpec createSpec(String team, RunRequest request, String requestDigest) {
         String buildId = Objects.requireNonNullElse(request.buildId(), "");
         Build build = getBuild(team, "buildId", buildId);
-        Profile profile = loadFittingProfile(request);
+        Profile profile = loadProfile(request);
+        checkHeap(profile);
         long seed = Objects.requireNonNullElseGet(
                 request.seed(), () -> ThreadLocalRandom.current().nextLong(Integer.MAX_VALUE));
         Manifest manifest = build.manifest();
         Manifests.validateManifest(build.manifestName(), manifest);
-        List<Integer> groupSizes = Plan.create(seed, profile, manifest).getGroups().stream()
-                .map(HostGroup::hostCount)
-                .toList();
+        Plan plan = Plan.create(seed, profile, manifest);
+        RunEstimate estimate = estimateWithinLimits(team, plan);
         Submission submission = new Submission(
                 team,
                 manifest.name(),
@@ -103,7 +107,7 @@ public final class SubmissionService {
                 profile.hosts(),
                 profile.steps(),
                 seed);
-        RunSpec spec = new RunSpec(
+        return new RunSpec(
                 RunIds.generateId(),
                 Instant.now(),
                 1,
@@ -112,12 +116,11 @@ public final class SubmissionService {
                 buildId,
                 build.archiveDigest(),
                 lab.store().addProfile(profile),
-                groupSizes,
+                listGroupSizes(plan),
                 request.idempotencyKey(),
                 requestDigest,
-                findPreviousArchive(team, request, manifest));
-        checkCapacity(spec);
-        return spec;
+                findPreviousArchive(team, request, manifest),
+                estimate);
     }
 
     private Build getBuild(String team, String field, String buildId) {
@@ -139,12 +142,9 @@ public final class SubmissionService {
         return previous.archiveDigest();
     }
 
-    private Profile loadFittingProfile(RunRequest request) {
-        Profile profile = loadProfile(request);
-        Optional<String> shortage =
-                HeapEstimate.describeShortage(profile, Runtime.getRuntime().maxMemory());
-        checks.require(shortage.isEmpty(), "profile", shortage.orElse(""));
-        return profile;
+    private void checkHeap(Profile profile) {
+        refuseProfile(
+                HeapEstimate.describeShortage(profile, Runtime.getRuntime().maxMemory()));
     }
 
     private Profile loadProfile(RunRequest request) {
@@ -162,8 +162,20 @@ public final class SubmissionService {
         return Profiles.load(name);
     }
 
-    private void checkCapacity(RunSpec spec) {
-        Optional<String> shortage = lab.nodes().getMaximumPool().describeShortage(spec);
-        checks.require(shortage.isEmpty(), "profile", shortage.orElse(""));
+    private RunEstimate estimateWithinLimits(String team, Plan plan) {
+        AgentPool pool = lab.nodes().getMaximumPool();
+        refuseProfile(pool.describeShortage(listGroupSizes(plan)));
+        RunEstimate estimate = RunModel.estimateRun(plan, pool.countCores());
+        refuseProfile(
+                TeamLimits.resolveLimits(lab.config().limits(), team).describeExcess(estimate, plan.getQuietWindow()));
+        return estimate;
+    }
+
+    private void refuseProfile(Optional<String> problem) {
+        checks.require(problem.isEmpty(), "profile", problem.orElse(""));
+    }
+
+    private static List<Integer> listGroupSizes(Plan plan) {
+        return plan.getGroups().stream().map(HostGroup::hostCount).toList();
     }
 }

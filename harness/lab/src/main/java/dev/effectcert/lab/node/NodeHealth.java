@@ -3,7 +3,7 @@ package dev.effectcert.lab.node;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.effectcert.lab.api.Capacity;
+import dev.effectcert.coordinator.task.Capacity;
 import dev.effectcert.transport.Address;
 import java.nio.file.Path;
 import java.util.Set;

@@ -6,13 +6,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.stream.Collectors;
 
 /**
- * The admission policy, as pure functions of the runs. The team with the fewest running hosts goes next, and of equal
- * teams the one that was served least recently. No run overtakes one that waits for capacity, so none starves.
+ * The order of the queue, as a pure function of the runs. The team with the fewest running hosts goes next, and of equal
+ * teams the one that was served least recently.
  */
 public final class FairQueue {
     private static final Comparator<RunRecord> ORDER_WITHIN_TEAM = Comparator.comparing(
@@ -25,13 +24,6 @@ public final class FairQueue {
     private record Team(long runningHosts, Instant lastStart, List<RunRecord> queue) {}
 
     private FairQueue() {}
-
-    /** Returns the run to admit next. One that needs agents that are down is passed over, or it would stop the lab. */
-    public static Optional<RunRecord> findNext(List<RunRecord> orderedQueue, AgentPool pool) {
-        return orderedQueue.stream()
-                .filter(run -> pool.fitsWhenIdle(run.spec()))
-                .findFirst();
-    }
 
     /** Returns the queued ones of {@code runs} in the order of their admission if no run ended meanwhile. */
     public static List<RunRecord> orderQueue(List<RunRecord> runs, Map<String, Instant> lastStartsByTeam) {

@@ -1,9 +1,11 @@
 package dev.effectcert.lab.queue;
 
 import dev.effectcert.coordinator.RunProgress;
+import dev.effectcert.coordinator.estimate.RunEstimate;
 import dev.effectcert.lab.api.Estimate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,15 +14,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.Collectors;
 
 /**
  * Predicts when runs start and end, by simulating their admission. A run is expected to last as long as the last finished one
- * with its profile and engine, or else with its profile. Add the finished runs first, oldest first. Confined to one thread.
+ * with its profile and engine, or else as estimated at its submission. Add the finished runs first, oldest first. Confined to one thread.
  */
 public final class QueueForecast {
     private static final Instant UNKNOWN_END = Instant.MAX;
 
-    private record Reservation(Allocation allocation, Instant end) {}
+    private record Reservation(AgentPool.Admission admission, Instant end) {}
 
     private record EngineKey(String profileDigest, String team, String engine) {
         EngineKey(RunSpec spec) {
@@ -33,7 +36,6 @@ public final class QueueForecast {
 
     private final Instant now;
     private final Map<EngineKey, Duration> durationsByEngine = new HashMap<>();
-    private final Map<String, Duration> durationsByProfile = new HashMap<>();
     private final Queue<Reservation> reservations = new PriorityQueue<>(Comparator.comparing(Reservation::end));
     private final Map<String, Estimate> estimates = new HashMap<>();
 
@@ -48,7 +50,6 @@ public final class QueueForecast {
             Duration duration = Duration.between(
                     run.allocation().startedAt(), run.completion().finishedAt());
             durationsByEngine.put(new EngineKey(run.spec()), duration);
-            durationsByProfile.put(run.spec().profileDigest(), duration);
         }
     }
 
@@ -58,29 +59,27 @@ public final class QueueForecast {
         Optional<Instant> end = findRemainingTime(progress)
                 .map(now::plus)
                 .or(() -> findDuration(run.spec()).map(start::plus));
-        end.map(time -> Duration.between(start, time)).ifPresent(duration -> {
-            durationsByEngine.putIfAbsent(new EngineKey(run.spec()), duration);
-            durationsByProfile.putIfAbsent(run.spec().profileDigest(), duration);
-        });
-        reserveAgents(run.spec(), allocation, start, end);
+        reserveAgents(new AgentPool.Admission(run.spec(), allocation), start, end);
     }
 
-    /** Returns the estimates by run id, up to the first queued run that waits for one of unknown duration. Call it once. */
+    /** Returns the estimates by run id, without those of runs that wait for one of unknown duration. Call it once. */
     public Map<String, Estimate> estimateRuns(List<RunRecord> orderedQueue, AgentPool pool) {
-        Instant start = now;
-        for (RunSpec spec : orderedQueue.stream()
+        List<RunSpec> queue = orderedQueue.stream()
                 .map(RunRecord::spec)
-                .filter(pool::fitsWhenIdle)
-                .toList()) {
-            Optional<Allocation> allocation = allocateRun(pool, spec);
-            while (allocation.isEmpty()) {
+                .filter(spec -> pool.fitsWhenIdle(spec.groupSizes()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Instant start = now;
+        while (!queue.isEmpty() && !start.equals(UNKNOWN_END)) {
+            Optional<AgentPool.Admission> next = pool.withAdmissions(
+                            reservations.stream().map(Reservation::admission).toList())
+                    .findNext(queue);
+            if (next.isPresent()) {
+                RunSpec spec = next.get().spec();
+                queue.remove(spec);
+                reserveAgents(next.get(), start, findDuration(spec).map(start::plus));
+            } else {
                 start = selectLater(start, reservations.remove().end());
-                allocation = allocateRun(pool, spec);
             }
-            if (start.equals(UNKNOWN_END)) {
-                break;
-            }
-            reserveAgents(spec, allocation.get(), start, findDuration(spec).map(start::plus));
         }
         return estimates;
     }
@@ -98,18 +97,12 @@ public final class QueueForecast {
     }
 
     private Optional<Duration> findDuration(RunSpec spec) {
-        return Optional.ofNullable(
-                durationsByEngine.getOrDefault(new EngineKey(spec), durationsByProfile.get(spec.profileDigest())));
+        return Optional.ofNullable(durationsByEngine.get(new EngineKey(spec)))
+                .or(() -> Optional.ofNullable(spec.estimate()).map(RunEstimate::duration));
     }
 
-    private Optional<Allocation> allocateRun(AgentPool pool, RunSpec spec) {
-        return pool.withAllocations(
-                        reservations.stream().map(Reservation::allocation).toList())
-                .allocateRun(spec);
-    }
-
-    private void reserveAgents(RunSpec spec, Allocation allocation, Instant start, Optional<Instant> end) {
-        reservations.add(new Reservation(allocation, end.orElse(UNKNOWN_END)));
-        estimates.put(spec.runId(), new Estimate(start, end.orElse(null)));
+    private void reserveAgents(AgentPool.Admission admission, Instant start, Optional<Instant> end) {
+        reservations.add(new Reservation(admission, end.orElse(UNKNOWN_END)));
+        estimates.put(admission.spec().runId(), new Estimate(start, end.orElse(null)));
     }
 }

@@ -1,6 +1,10 @@
 package dev.effectcert.lab.queue;
 
+import dev.effectcert.coordinator.RunSizes;
+import dev.effectcert.coordinator.estimate.RunEstimate;
+import dev.effectcert.coordinator.task.MainPool;
 import dev.effectcert.lab.api.Submission;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupSizes the host count of each group of the plan; a group cannot be split between agents
  * @param requestDigest tells a retry from another request with the same {@code idempotencyKey}
  * @param previousArchiveDigest that of the build from which the run upgrades, if it does
+ * @param estimate on the idle lab; null if a release before 0.5.0 queued the run
  */
 public record RunSpec(
         String runId,
@@ -26,9 +31,26 @@ public record RunSpec(
         List<Integer> groupSizes,
         @Nullable String idempotencyKey,
         String requestDigest,
-        @Nullable String previousArchiveDigest) {
+        @Nullable String previousArchiveDigest,
+        @Nullable RunEstimate estimate) {
     public static final Comparator<RunSpec> OLDEST_FIRST =
             Comparator.comparing(RunSpec::queuedAt).thenComparing(RunSpec::runId);
+
+    // The profiles quick and pull-request are within these, for an engine with short timings.
+    private static final Duration MAX_SMALL_DURATION = Duration.ofMinutes(10);
+    private static final double MAX_SMALL_CORE_HOURS = 0.5;
+
+    /** Returns whether the run may use the room that large runs must leave free. */
+    public boolean isSmall() {
+        return estimate != null
+                && RunSizes.isSmall(submission.steps())
+                && estimate.duration().compareTo(MAX_SMALL_DURATION) <= 0
+                && estimate.coreHours() <= MAX_SMALL_CORE_HOURS;
+    }
+
+    MainPool.Request createRequest() {
+        return new MainPool.Request(groupSizes, isSmall());
+    }
 
     /** The id is derived, so that a successor that repeats a step does not queue a second rerun. */
     public String getRerunId() {
@@ -52,6 +74,7 @@ public record RunSpec(
                 groupSizes,
                 null,
                 requestDigest,
-                previousArchiveDigest);
+                previousArchiveDigest,
+                estimate);
     }
 }

@@ -10,6 +10,8 @@ import dev.effectcert.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,31 @@ class LabConfigTest {
         assertThatThrownBy(() -> loadCredentials(file))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContainingAll("lab.yaml", expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {runDuration: 0s}                     | limits.runDuration: must be from 1s
+            {runCoreHours: 0}                     | limits.runCoreHours: must be positive
+            {byTeam: {green: {runDuration: 1h}}}  | limits.byTeam: "green" is not in teams
+            {byTeam: {admin: {runCoreHours: -1}}} | limits.byTeam.admin.runCoreHours: must be positive
+            {byTeam: {admin: {reruns: 1}}}        | reruns
+            {byTeam: {admin: null}}               | admin
+            """)
+    void shouldNameInvalidRunLimit(String limits, String expectedMessage) throws IOException {
+        Path file = writeConfig(CONFIG + "limits: " + limits);
+
+        assertThatThrownBy(() -> LabFile.loadFile(file))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void shouldKeepTheSpellingOfATeamWithLimitsOfItsOwn() throws IOException {
+        Path file = writeConfig(CONFIG + "teams: [Red-Team]\nlimits: {byTeam: {Red-Team: {runDuration: 12h}}}");
+
+        assertThat(LabFile.loadFile(file).config().limits().byTeam())
+                .containsExactly(Map.entry("Red-Team", new RunLimits(Duration.ofHours(12), null)));
     }
 
     @Test

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.coordinator.TaskCoordinator;
-import dev.effectcert.lab.api.Capacity;
+import dev.effectcert.coordinator.task.Capacity;
 import dev.effectcert.lab.api.NodeStatus;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabFile;
@@ -58,10 +58,11 @@ class NodeMonitorTest extends RegistryFixture {
             assertThat(monitor.listAgentsWithoutMainWork())
                     .as("a share without hosts is that of the services")
                     .isEmpty();
-            assertThat(monitor.getMaximumPool().agents())
+            assertThat(monitor.getMaximumPool().describeShortage(List.of(1)))
                     .as("while the agent is down")
-                    .extracting(agent -> agent.total().hosts())
-                    .containsExactly(0);
+                    .get()
+                    .asString()
+                    .endsWith("maxHosts are [0]");
 
             NodeConfig.Agent newAgent = new NodeConfig.Agent(
                     "new",

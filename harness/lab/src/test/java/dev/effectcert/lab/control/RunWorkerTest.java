@@ -61,6 +61,7 @@ class RunWorkerTest extends RegistryFixture {
                 List.of(8),
                 null,
                 "",
+                null,
                 null);
         Allocation allocation = new Allocation(Instant.EPOCH, List.of(), 1);
         runs.addRun(spec);

@@ -2,7 +2,7 @@ package dev.effectcert.lab.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.lab.api.Capacity;
+import dev.effectcert.coordinator.task.Capacity;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.Submission;
@@ -62,10 +62,14 @@ class FairQueueTest {
         queueRun("a1", 5);
         AgentPool pool = new AgentPool(List.of(
                 createAgent("small", 8, Capacity.ZERO),
+                createAgent("also-small", 9, Capacity.ZERO),
                 createAgent("medium", 24, new Capacity(8, 1)),
                 createAgent("large", 32, Capacity.ZERO),
                 createAgent("at-run-limit", 100, new Capacity(8, 4))));
-        assertThat(pool.allocateRun(runs.getFirst().spec()).orElseThrow().shares())
+        assertThat(pool.findNext(List.of(runs.getFirst().spec()))
+                        .orElseThrow()
+                        .allocation()
+                        .shares())
                 .extracting(share -> share.agent() + "=" + share.hosts())
                 .containsExactly("large=24", "medium=16");
     }
@@ -86,6 +90,7 @@ class FairQueueTest {
                 Collections.nCopies(groupCount, 8),
                 null,
                 "",
+                null,
                 null)));
     }
 
@@ -97,8 +102,12 @@ class FairQueueTest {
                     .mapToInt(run -> run.spec().submission().hosts())
                     .sum();
             AgentPool pool = new AgentPool(List.of(createAgent("agent", maxHosts, new Capacity(usedHosts, 0))));
-            Optional<RunRecord> next = FairQueue.findNext(FairQueue.orderQueue(runs, lastStartsByTeam), pool)
-                    .filter(run -> pool.allocateRun(run.spec()).isPresent());
+            Optional<RunRecord> next = pool.findNext(FairQueue.orderQueue(runs, lastStartsByTeam).stream()
+                            .map(RunRecord::spec)
+                            .toList())
+                    .flatMap(admission -> runs.stream()
+                            .filter(run -> run.spec().equals(admission.spec()))
+                            .findFirst());
             if (next.isEmpty()) {
                 return admitted;
             }
@@ -118,6 +127,7 @@ class FairQueueTest {
     }
 
     private static AgentPool.Agent createAgent(String name, int maxHosts, Capacity used) {
-        return new AgentPool.Agent(name, Address.ofLoopback(1), 8, new Capacity(maxHosts, 4), used);
+        return new AgentPool.Agent(name, Address.ofLoopback(maxHosts), 8, new Capacity(maxHosts, 4))
+                .withUsage(used, Capacity.ZERO);
     }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.coordinator.RunProgress;
-import dev.effectcert.lab.api.Capacity;
+import dev.effectcert.coordinator.estimate.RunEstimate;
+import dev.effectcert.coordinator.task.Capacity;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.Estimate;
+import dev.effectcert.lab.api.Submission;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.transport.Address;
 import dev.effectcert.verdict.Outcome;
@@ -17,7 +19,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** All runs have one profile. The first letter of a run id is its team, and the forecast is made at second 100. */
+/** All runs have one profile, and those of team e an estimate of 70 s. The first letter of a run id is its team, and the forecast is made at second 100. */
 class QueueForecastTest {
     private static final Address ADDRESS = Address.ofLoopback(1);
 
@@ -25,6 +27,7 @@ class QueueForecastTest {
 
     @Test
     void shouldStartEachRunWhenTheEarliestReservationEnds() {
+        addFinishedRun("b0", 150, null);
         forecast.addRunningRun(createStartedRun("a1"), createProgress("quiet", "quietRemaining", 300));
         forecast.addRunningRun(createStartedRun("b1"), createProgress("quiet", "quietRemaining", 50));
 
@@ -32,12 +35,12 @@ class QueueForecastTest {
     }
 
     @Test
-    void shouldPreferTheDurationOfTheSameEngineAndIgnoreAbortedRuns() {
+    void shouldUseTheDurationOfTheSameEngineOrElseTheEstimateAndIgnoreAbortedRuns() {
         addFinishedRun("a1", 10, null);
         addFinishedRun("b1", 50, null);
         addFinishedRun("a2", 1, "cancelled");
 
-        assertThat(predictSeconds(1, "a3", "c1", "c2")).containsExactly(100L, 110L, 160L);
+        assertThat(predictSeconds(1, "a3", "e1", "e2")).containsExactly(100L, 110L, 180L);
     }
 
     @Test
@@ -69,9 +72,17 @@ class QueueForecastTest {
         assertThat(predictSeconds(0, "a1")).isEmpty();
     }
 
+    @Test
+    void shouldPredictThatASmallRunOvertakesALargeOne() {
+        Stream.of("a1", "a2", "a3")
+                .forEach(runId ->
+                        forecast.addRunningRun(createStartedRun(runId), createProgress("load", "remaining", 600)));
+
+        assertThat(predictSeconds(4, "a4", "e1", "e2")).containsExactly(700L, 100L, 170L);
+    }
+
     private List<Long> predictSeconds(int maxRuns, String... runIds) {
-        AgentPool pool = new AgentPool(
-                List.of(new AgentPool.Agent("agent", ADDRESS, 8, new Capacity(100, maxRuns), Capacity.ZERO)));
+        AgentPool pool = new AgentPool(List.of(new AgentPool.Agent("agent", ADDRESS, 8, new Capacity(100, maxRuns))));
         Map<String, Estimate> estimates = forecast.estimateRuns(
                 Stream.of(runIds).map(QueueForecastTest::createQueuedRun).toList(), pool);
         return Stream.of(runIds)
@@ -109,6 +120,9 @@ class QueueForecastTest {
     }
 
     private static RunRecord createQueuedRun(String runId) {
-        return RunRecord.createQueued(RegistryFixture.createSpec(runId, runId.substring(0, 1), "", ""));
+        Submission submission = new Submission(runId.substring(0, 1), "engine", null, "", "quick", 8, 1, 1);
+        RunEstimate estimate = runId.startsWith("e") ? new RunEstimate(Duration.ofSeconds(70), 0.1, 0, 1) : null;
+        return RunRecord.createQueued(new RunSpec(
+                runId, Instant.EPOCH, 1, null, submission, "", "", "", List.of(8), null, "", null, estimate));
     }
 }

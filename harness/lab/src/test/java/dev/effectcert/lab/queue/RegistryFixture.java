@@ -78,7 +78,19 @@ public abstract class RegistryFixture {
     public static RunSpec createSpec(String runId, String team, String buildId, String archiveDigest) {
         Submission submission = new Submission(team, "engine", null, "", "quick", 8, 1, 1);
         return new RunSpec(
-                runId, Instant.EPOCH, 1, null, submission, buildId, archiveDigest, "", List.of(8), runId, "", null);
+                runId,
+                Instant.EPOCH,
+                1,
+                null,
+                submission,
+                buildId,
+                archiveDigest,
+                "",
+                List.of(8),
+                runId,
+                "",
+                null,
+                null);
     }
 
     private void startMembers(Path directory) throws IOException {

@@ -3,6 +3,7 @@ package dev.effectcert.agent.api.task;
 import dev.effectcert.experiment.scheduler.Job;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,12 @@ public record WorkItem(
     public List<Job> listJobs() {
         return Stream.concat(Stream.ofNullable(job), Stream.ofNullable(siblings).flatMap(List::stream))
                 .toList();
+    }
+
+    /** The scheduler calls this for every queued item in every step, so it builds no list. */
+    public boolean hasJob(Predicate<Job> condition) {
+        return (job != null && condition.test(job))
+                || (siblings != null && siblings.stream().anyMatch(condition));
     }
 
     public boolean isBatch() {
@@ -60,12 +67,12 @@ public record WorkItem(
 
     /** Returns whether this item must wait while its run has a trace to come, whose experiments would restart its hosts. */
     public boolean awaitsTraces() {
-        return listJobs().stream().anyMatch(Job::runsLast);
+        return hasJob(Job::runsLast);
     }
 
     /** Returns whether this item is so long that it rather starts early, on a cell that then takes only items that await traces. */
     public boolean reservesCell() {
-        return listJobs().stream().anyMatch(Job::reservesCell);
+        return hasJob(Job::reservesCell);
     }
 
     /** A task takes only the items that have the kind of its first. */

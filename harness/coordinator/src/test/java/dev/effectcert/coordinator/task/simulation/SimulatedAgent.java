@@ -13,6 +13,7 @@ final class SimulatedAgent {
     final List<SimulatedDeployment> deployments = new ArrayList<>();
     World.Node process;
     TaskRunner runner;
+    SimulatedMachine machine;
     boolean hasBrokenDisk;
     boolean isLeaving;
     private final Simulation simulation;
@@ -31,12 +32,20 @@ final class SimulatedAgent {
     void startProcess(String name) {
         process = simulation.world.new Node(name);
         incarnation += simulation.world.mutation == Mutation.INCARNATION_REUSED ? 0 : 1;
-        runner = new TaskRunner(incarnation, () -> isLeaving ? new AgentCapacity(0, 0) : CAPACITY, order -> {
+        machine = new SimulatedMachine(deployments);
+        runner = new TaskRunner(incarnation, this::measureCapacity, order -> {
             SimulatedDeployment deployment = new SimulatedDeployment(simulation, this, order);
             deployments.add(deployment);
             return deployment;
         });
         process.scheduleAction(0, this::announceAgent);
+    }
+
+    private AgentCapacity measureCapacity() {
+        if (isLeaving) {
+            return new AgentCapacity(0, 0);
+        }
+        return simulation.modelsProcessors ? machine.measureCapacity() : CAPACITY;
     }
 
     private void announceAgent() {

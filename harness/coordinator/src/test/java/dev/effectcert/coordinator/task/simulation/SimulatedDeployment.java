@@ -5,8 +5,11 @@ import dev.effectcert.agent.api.task.TaskStatus;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.agent.task.TaskDeployment;
+import dev.effectcert.coordinator.task.HostPlacement;
+import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.coordinator.task.WorkResult;
 import dev.effectcert.evidence.event.Phase;
+import dev.effectcert.experiment.cell.CellCapacity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +17,8 @@ import java.util.Queue;
 
 /** One member of a task: its engine processes and its gateway. */
 final class SimulatedDeployment implements TaskDeployment {
-    static final long QUIET_WINDOW_NS = 6 * World.SECOND_NS;
+    private static final long CELL_START_NS = 3 * World.SECOND_NS;
+    private static final long MAX_RESEND_DELAY_NS = 6 * World.SECOND_NS;
     private static final long TICK_NS = World.SECOND_NS / 2;
     private static final long OUTAGE_TIMEOUT_NS = 20 * World.SECOND_NS;
     private static final int MAIN_PHASE_COUNT = Phase.SEQUENCE.indexOf(Phase.QUIET);
@@ -43,7 +47,10 @@ final class SimulatedDeployment implements TaskDeployment {
     private boolean skipsWork;
     private boolean isDraining;
     private boolean isCommitted;
-    private boolean isStopped;
+    private final long readyNs;
+    private final int hostCount;
+    final Workload workload;
+    boolean isStopped;
     boolean isHung;
     /** Null in a cell. */
     final SimulatedLoad load;
@@ -55,6 +62,10 @@ final class SimulatedDeployment implements TaskDeployment {
         world = simulation.world;
         process = agent.process;
         engine = simulation.engines.get(order.id().runId());
+        workload = engine.workload();
+        readyNs = world.nowNs + (simulation.modelsProcessors ? CELL_START_NS : 0);
+        hostCount = HostPlacement.countHosts(
+                workload.groupSizes(), order.memberIndex(), order.members().size(), order.hasServiceAgent());
         history = simulation.witness.getHistory(order.id(), order.members().size());
         load = order.items().getFirst().needsMachines() ? new SimulatedLoad(world, process, order, history) : null;
         boolean isFirstWriter = history.writers.put(order.memberIndex(), this) == null;
@@ -115,7 +126,7 @@ final class SimulatedDeployment implements TaskDeployment {
         }
         world.checkProperty(
                 Property.P3,
-                history.isFenced || preparedNs - history.lastActivityNs >= QUIET_WINDOW_NS,
+                history.isFenced || preparedNs - history.lastActivityNs >= workload.getQuietWindowNs(),
                 order.id(),
                 "is sealed without a quiet window");
     }
@@ -126,7 +137,7 @@ final class SimulatedDeployment implements TaskDeployment {
         boolean isQuiet = stage == TaskStatus.Stage.ACTIVE
                 && isDraining
                 && !isHung
-                && world.nowNs - quietStartNs >= QUIET_WINDOW_NS;
+                && world.nowNs - quietStartNs >= workload.getQuietWindowNs();
         List<WorkReport> reported = new ArrayList<>(reports);
         if (world.mutation == Mutation.ITEM_REPORTED_EARLY && isWorking()) {
             reported.add(new WorkReport(false, false, List.of()));
@@ -148,12 +159,36 @@ final class SimulatedDeployment implements TaskDeployment {
         agent.deployments.remove(this);
     }
 
-    private boolean isWorking() {
+    boolean isWorking() {
         return reports.size() < items.size();
     }
 
-    private boolean hasMainWork() {
+    boolean hasMainWork() {
         return items.getFirst().needsMachines();
+    }
+
+    boolean hasExclusiveLoad() {
+        return workload.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
+    }
+
+    boolean hasServices() {
+        return order.memberIndex() == 0;
+    }
+
+    /** Is false while main work waits for the other members or for the scheduler. */
+    boolean isInPhase() {
+        return phaseEndNs >= 0;
+    }
+
+    int countHosts() {
+        return hostCount;
+    }
+
+    CellCapacity.State getCellState() {
+        if (world.nowNs < readyNs) {
+            return CellCapacity.State.STARTING;
+        }
+        return isWorking() ? CellCapacity.State.WORKING : CellCapacity.State.IDLE;
     }
 
     private void noteActivity() {
@@ -194,7 +229,7 @@ final class SimulatedDeployment implements TaskDeployment {
             while (!waitingRequests.isEmpty()) {
                 waitingRequests.remove().run();
             }
-            if (isWorking()) {
+            if (isWorking() && world.nowNs >= readyNs) {
                 advanceItem(items.get(reports.size()));
             }
         }
@@ -212,19 +247,30 @@ final class SimulatedDeployment implements TaskDeployment {
         }
     }
 
-    private boolean isLoading() {
+    boolean isLoading() {
         return isWorking()
                 && hasMainWork()
                 && !skipsWork
                 && (phaseCount > LOAD_INDEX || (phaseCount == LOAD_INDEX && phaseEndNs >= 0));
     }
 
+    /** Main work may share a machine that has room for the hosts of both. */
+    private boolean disturbsLoad(SimulatedDeployment other) {
+        return isWorking()
+                && other.hasExclusiveLoad()
+                && other.isLoading()
+                && !(hasMainWork() && simulation.modelsProcessors);
+    }
+
     private void startPhase() {
-        phaseEndNs = world.nowNs + world.drawDurationNs(0.5, hasMainWork() && phaseCount != LOAD_INDEX ? 1 : 4);
+        Workload.Range seconds = !hasMainWork()
+                ? workload.itemSeconds()
+                : phaseCount == LOAD_INDEX ? workload.loadSeconds() : workload.phaseSeconds();
+        phaseEndNs = world.nowNs + world.drawDurationNs(seconds.min(), seconds.max());
         world.checkProperty(
                 Property.MAIN_WORK_ISOLATED,
                 agent.deployments.stream()
-                        .noneMatch(other -> other != this && other.isWorking() && (isLoading() || other.isLoading())),
+                        .noneMatch(other -> other != this && (disturbsLoad(other) || other.disturbsLoad(this))),
                 order.id(),
                 "shares a machine with a load");
         history.werePhasesSeparate |= phaseCount > 0
@@ -272,7 +318,7 @@ final class SimulatedDeployment implements TaskDeployment {
         SimulatedWitness.Entry entry =
                 count == 1 ? last : new SimulatedWitness.Entry(last.itemIndex(), last.item(), null);
         member.process.scheduleAction(
-                world.random.nextLong(QUIET_WINDOW_NS / 2, QUIET_WINDOW_NS - TICK_NS),
+                world.random.nextLong(MAX_RESEND_DELAY_NS / 2, MAX_RESEND_DELAY_NS - TICK_NS),
                 () -> member.waitingRequests.add(() -> {
                     member.appendEntry(entry);
                     member.scheduleResends(last, count - 1);

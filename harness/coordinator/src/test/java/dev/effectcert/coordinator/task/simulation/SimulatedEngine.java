@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** An engine's behavior, and the plan of its run: main work, traces, and the batches that follow from each trace. */
-record SimulatedEngine(String runId, Kind kind, int machineCount, int batchesPerTrace, String defectiveItemId) {
+record SimulatedEngine(
+        String runId, Kind kind, int machineCount, int batchesPerTrace, String defectiveItemId, Workload workload) {
     static final int TRACE_COUNT = 2;
 
     enum Kind {
@@ -26,6 +27,14 @@ record SimulatedEngine(String runId, Kind kind, int machineCount, int batchesPer
         Kind(Outcome outcome) {
             this.outcome = outcome;
         }
+    }
+
+    SimulatedEngine(String runId, Kind kind, int machineCount, int batchesPerTrace, String defectiveItemId) {
+        this(runId, kind, machineCount, batchesPerTrace, defectiveItemId, Workload.createMinimal(machineCount));
+    }
+
+    SimulatedEngine withMachineCount(int count) {
+        return new SimulatedEngine(runId, kind, count, batchesPerTrace, defectiveItemId, workload);
     }
 
     static SimulatedEngine drawEngine(World world, String runId, int maxMachineCount, int batchesPerTrace) {

@@ -6,7 +6,6 @@ import dev.effectcert.coordinator.task.TaskRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ final class Simulation {
     static final String CANCELLATION = "cancelled";
     static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration LONG_STALL_TIMEOUT = Duration.ofMinutes(20);
     private static final long RECOVERY_TIMEOUT_NS = 3600 * World.SECOND_NS;
 
     final World world;
@@ -34,10 +34,18 @@ final class Simulation {
     /** The runs whose defective item has had an undisturbed attempt. */
     final Set<String> exposedRunIds = new HashSet<>();
 
+    /** Whether an agent's capacity follows from its {@link SimulatedMachine}. Otherwise it is fixed. */
+    final boolean modelsProcessors;
+
     private long faultsEndNs;
 
     /** {@code mutation} may be null. */
     Simulation(long seed, int agentCount, Mutation mutation) {
+        this(seed, agentCount, mutation, /* modelsProcessors= */ false);
+    }
+
+    Simulation(long seed, int agentCount, Mutation mutation, boolean modelsProcessors) {
+        this.modelsProcessors = modelsProcessors;
         world = new World(seed, mutation);
         registry = new SimulatedRegistry(world);
         witness = new SimulatedWitness(world);
@@ -68,11 +76,11 @@ final class Simulation {
         ScheduledRun run = new ScheduledRun(
                         engine.runId(),
                         team,
-                        Instant.EPOCH.plusNanos(delayNs),
+                        Instant.EPOCH.plusNanos(world.nowNs + delayNs),
                         engine.listInitialItems(),
-                        Collections.nCopies(engine.machineCount(), 1),
-                        ScheduledRun.LoadPolicy.EXCLUSIVE,
-                        scaleTimeout(STALL_TIMEOUT))
+                        engine.workload().groupSizes(),
+                        engine.workload().loadPolicy(),
+                        scaleTimeout(modelsProcessors ? LONG_STALL_TIMEOUT : STALL_TIMEOUT))
                 .withServices(true);
         world.scheduleAction(delayNs, () -> submitUntilEnded(run));
     }

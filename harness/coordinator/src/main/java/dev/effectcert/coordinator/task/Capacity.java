@@ -1,4 +1,4 @@
-package dev.effectcert.lab.api;
+package dev.effectcert.coordinator.task;
 
 /** A number of engine hosts, and of the runs that they belong to. */
 public record Capacity(int hosts, int runs) {
@@ -10,5 +10,9 @@ public record Capacity(int hosts, int runs) {
 
     public Capacity minus(Capacity other) {
         return new Capacity(hosts - other.hosts, runs - other.runs);
+    }
+
+    Capacity limitTo(Capacity other) {
+        return new Capacity(Math.min(hosts, other.hosts), Math.min(runs, other.runs));
     }
 }
