@@ -6,8 +6,8 @@ import dev.effectcert.experiment.interpreter.SharedObservations;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.LinkSettings;
+import dev.effectcert.proxy.RunProxy;
 import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.Vertx;
@@ -19,13 +19,13 @@ final class CellWorkspace implements AutoCloseable {
 
     private final Workspace workspace;
     private final Vertx gatewayVertx = VertxRuntime.createVertx(GATEWAY_EVENT_LOOP_COUNT);
-    private final LinkProxy proxy;
+    private final RunProxy proxy;
     private final SharedObservations observations = new SharedObservations();
 
     /** Owns {@code workspace}. */
     CellWorkspace(Workspace workspace, RunAssignment assignment, Plan plan, JsonClient client) {
         this.workspace = workspace;
-        proxy = new LinkProxy(
+        proxy = new RunProxy(
                 new LinkSettings(
                         plan.getManifest(),
                         plan.getProfile().hosts(),

@@ -15,7 +15,7 @@ import dev.effectcert.experiment.run.RunShare;
 import dev.effectcert.experiment.workload.LoadService;
 import dev.effectcert.experiment.workload.LocalLoadService;
 import dev.effectcert.experiment.workload.RunComponents;
-import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.proxy.RunProxy;
 import dev.effectcert.proxy.TunnelServer;
 import dev.effectcert.supervisor.engine.PowerLossProbe;
 import dev.effectcert.supervisor.task.Waits;
@@ -32,7 +32,7 @@ final class MainWork implements TaskWork {
     private final LoadServer loads;
     private final CellCapacity.MainTask usage;
     private final Deployment deployment;
-    private final LinkProxy proxy;
+    private final RunProxy proxy;
     private final FaultLog faultLog;
     private final PhaseRunner runner;
     private int phaseLimit;

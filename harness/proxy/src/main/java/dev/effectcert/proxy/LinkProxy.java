@@ -1,53 +1,34 @@
 package dev.effectcert.proxy;
 
-import dev.effectcert.evidence.Recorder;
-import dev.effectcert.evidence.StallMonitor;
-import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.plan.topology.Link;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.EnvironmentVariables;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.ServiceSpec;
-import dev.effectcert.proxy.framing.Framer;
-import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.transport.Address;
-import dev.effectcert.transport.JsonClient;
 import dev.effectcert.transport.Network;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import io.vertx.core.net.NetSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The TCP proxy between one run's hosts on this agent and their services and peers. Thread-safe. */
-public final class LinkProxy implements AutoCloseable {
-    private static final int MAX_EVENT_LOOPS = 8;
+/** The TCP proxy between one deployment's hosts on this agent and their services and peers. Thread-safe. */
+public abstract sealed class LinkProxy implements AutoCloseable permits RunProxy, CellProxy {
     private static final int CORES_PER_TRUNK = 4;
 
     private final LinkSettings settings;
     private final LinkRoutes routes;
     private final Tunnels tunnels;
-    private final Recorder recorder;
-    private final ConnectionBudget.Account connections;
     private final EventLoopGroup eventLoops;
-    /** Null unless this is the proxy of a cell. */
-    private final @Nullable MessageHolds holds;
-
     private final LoopbackSockets sockets;
     /** Control racers and their service are part of the agent. */
     private final LoopbackSockets controlSockets;
@@ -58,67 +39,16 @@ public final class LinkProxy implements AutoCloseable {
     private final Map<Integer, HostLinks> linksByHost = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> incomingPortsByHost = new ConcurrentHashMap<>();
 
-    public LinkProxy(
-            LinkSettings settings, String runId, LinkRoutes routes, JsonClient tunnelClient, Recorder recorder) {
-        this(settings, runId, routes, tunnelClient, recorder, ConnectionBudget.PROCESS);
-    }
-
-    LinkProxy(
-            LinkSettings settings,
-            String runId,
-            LinkRoutes routes,
-            JsonClient tunnelClient,
-            Recorder recorder,
-            ConnectionBudget budget) {
+    LinkProxy(LinkSettings settings, LinkRoutes routes, ProxyResources resources, EventLoopGroup eventLoops) {
         this.settings = settings;
         this.routes = routes;
-        runSockets = new CopyOnWriteArrayList<>();
-        connections = budget.openAccount(settings.hostCount(), this::evictRun);
-        sockets = new LoopbackSockets(connections);
-        controlSockets = new LoopbackSockets(connections);
+        this.eventLoops = eventLoops;
+        tunnels = resources.tunnels();
+        runSockets = resources.runSockets();
+        sockets = new LoopbackSockets(resources.connections());
+        controlSockets = new LoopbackSockets(resources.connections());
         runSockets.add(sockets);
-        tunnels = new Tunnels(settings, runId, tunnelClient, recorder);
-        this.recorder = recorder;
-        holds = null;
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS),
-                new DefaultThreadFactory("link-proxy", true),
-                NioIoHandler.newFactory());
         nodeLinks = new NodeLinks(settings, routes, sockets, tunnels, eventLoops);
-        eventLoops.forEach(eventLoop ->
-                new StallMonitor(settings.stallThreshold(), recorder::recordEvent).monitorEventLoop(eventLoop));
-    }
-
-    private LinkProxy(LinkProxy parent, int hostCount, LinkRoutes routes, Recorder recorder) {
-        settings = new LinkSettings(
-                parent.settings.manifest(),
-                hostCount,
-                parent.settings.stallThreshold(),
-                parent.settings.outageTimeout());
-        connections = parent.connections;
-        runSockets = parent.runSockets;
-        this.routes = routes;
-        sockets = new LoopbackSockets(connections);
-        controlSockets = new LoopbackSockets(connections);
-        runSockets.add(sockets);
-        tunnels = parent.tunnels;
-        this.recorder = recorder;
-        EventLoop eventLoop = parent.eventLoops.next();
-        eventLoops = eventLoop;
-        nodeLinks = new NodeLinks(settings, routes, sockets, tunnels, eventLoops);
-        holds = new MessageHolds(eventLoop, recorder);
-    }
-
-    /**
-     * Returns the proxy of one cell, which intercepts messages. It starts no thread: all of its hosts share one of this
-     * proxy's event loops, whose stalls this proxy records.
-     */
-    public LinkProxy openCellProxy(int hostCount, LinkRoutes routes, Recorder recorder) {
-        return new LinkProxy(this, hostCount, routes, recorder);
-    }
-
-    public Interception getInterception() {
-        return Objects.requireNonNull(holds, "only the proxy of a cell intercepts messages");
     }
 
     /** Opens the links of {@code host}, which has the network namespace {@code network}. Blocks. */
@@ -193,14 +123,6 @@ public final class LinkProxy implements AutoCloseable {
         sockets.close();
         controlSockets.close();
         runSockets.remove(sockets);
-        if (holds == null) {
-            connections.close();
-            var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        }
-    }
-
-    String getRunId() {
-        return tunnels.getRunId();
     }
 
     /** Resolves a local host to its incoming link, so that its partitions also apply to connections from its peers. */
@@ -214,40 +136,18 @@ public final class LinkProxy implements AutoCloseable {
         return route;
     }
 
-    /** Returns where a tunnel to {@code target} leads, if that runs on this agent. */
-    Optional<LoopbackSockets.Destination> findDestination(LinkTarget target) {
-        return findRoute(target) instanceof Route.Local(int port)
-                ? Optional.of(sockets.locatePort(port))
-                : Optional.empty();
+    abstract HostLinks createHostLinks(int host, EventLoop eventLoop);
+
+    LinkSettings getSettings() {
+        return settings;
+    }
+
+    LoopbackSockets getSockets() {
+        return sockets;
     }
 
     NodeLinks getNodeLinks() {
         return nodeLinks;
-    }
-
-    /** Joins each tunnel on the paused {@code socket}, from another agent, to its local target. */
-    void acceptTrunk(NetSocket socket) {
-        EventLoop eventLoop = eventLoops.next();
-        tunnels.startTrunk(
-                socket,
-                eventLoop,
-                trunk -> trunk.acceptTunnels((target, client) -> {
-                    Connection connection =
-                            new Connection(new Connection.Policy() {}, Framer.NONE, ConnectionObserver.NONE);
-                    connection.attachClient(client);
-                    // A target that has not started yet is refused on its own agent too.
-                    TunnelServer.locateTarget(this, target)
-                            .ifPresentOrElse(
-                                    destination -> sockets.connectTunnel(eventLoop, destination, connection),
-                                    connection::refuseClient);
-                }));
-    }
-
-    /** Blocks until every event loop has run a task. */
-    void awaitEventLoops() {
-        eventLoops.forEach(eventLoop -> {
-            var _ = eventLoop.submit(() -> {}).syncUninterruptibly();
-        });
     }
 
     /** Each event loop has a trunk of its own, so hosts whose services are on another agent use few, and share their packets. */
@@ -261,16 +161,6 @@ public final class LinkProxy implements AutoCloseable {
                 .limit(Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_TRUNK))
                 .toList();
         return (EventLoop) trunkLoops.get(host % trunkLoops.size());
-    }
-
-    private HostLinks createHostLinks(int host, EventLoop eventLoop) {
-        return new HostLinks(
-                eventLoop, settings, sockets, holds == null ? null : new HostLinks.Intercepted(host, holds));
-    }
-
-    private void evictRun(String reason) {
-        recorder.recordEvent(new HarnessFailed(reason));
-        runSockets.forEach(LoopbackSockets::startClosing);
     }
 
     private void monitorRoute(LinkTarget target) {

@@ -22,7 +22,7 @@ public final class TunnelServer {
     /** Names the version of the frames, so that an agent of another release is refused. */
     private static final String PATH_PREFIX = "/tunnels/v4/";
 
-    private final Map<String, LinkProxy> proxiesByRunId = new ConcurrentHashMap<>();
+    private final Map<String, RunProxy> proxiesByRunId = new ConcurrentHashMap<>();
 
     /** Adds the routes to {@code server}. */
     public TunnelServer(JsonServer server) {
@@ -30,7 +30,7 @@ public final class TunnelServer {
         server.getRouter().connect(PATH_PREFIX + ":run").handler(this::acceptTrunk);
     }
 
-    public void register(LinkProxy proxy) {
+    public void register(RunProxy proxy) {
         proxiesByRunId.put(proxy.getRunId(), proxy);
     }
 
@@ -56,7 +56,7 @@ public final class TunnelServer {
     }
 
     /** Returns where {@code target}, which another agent has formatted, leads if it runs behind {@code proxy}. */
-    static Optional<LoopbackSockets.Destination> locateTarget(LinkProxy proxy, String target) {
+    static Optional<LoopbackSockets.Destination> locateTarget(RunProxy proxy, String target) {
         List<String> parts = List.of(target.split("/", -1));
         return switch (parts.getFirst()) {
             case "services" -> proxy.findDestination(new LinkTarget.Service(parts.get(1)));
@@ -76,8 +76,8 @@ public final class TunnelServer {
         }
     }
 
-    private LinkProxy getProxy(String runId) {
-        LinkProxy proxy = proxiesByRunId.get(runId);
+    private RunProxy getProxy(String runId) {
+        RunProxy proxy = proxiesByRunId.get(runId);
         if (proxy == null) {
             throw new HttpStatusException(404, "run " + runId + " is not assigned to this agent");
         }
@@ -85,7 +85,7 @@ public final class TunnelServer {
     }
 
     private void acceptTrunk(RoutingContext call) {
-        LinkProxy proxy = getProxy(call.pathParam("run"));
+        RunProxy proxy = getProxy(call.pathParam("run"));
         call.request()
                 .toNetSocket()
                 .onSuccess(socket -> proxy.acceptTrunk(socket.pause()))

@@ -36,7 +36,7 @@ class CallLinksTest {
     private static final String RESPONSE_START = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n.\r\n";
 
     private final LinkFixture fixture = new LinkFixture(Profiles.load("quick"), false);
-    private final LinkProxy cell = fixture.proxy.openCellProxy(3, fixture.routes::get, fixture);
+    private final CellProxy cell = fixture.proxy.openCellProxy(3, fixture.routes::get, fixture);
     private final HostLinks links = cell.openLinks(0);
     private final LinkMonitor monitor = fixture.monitorLinks(links, HOST);
     private Socket member;

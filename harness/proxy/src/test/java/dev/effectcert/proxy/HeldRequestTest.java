@@ -31,7 +31,7 @@ class HeldRequestTest {
     private static final Duration INTERVAL = Duration.ofHours(1);
 
     private final LinkFixture fixture = new LinkFixture(Profiles.load("quick"), false);
-    private final LinkProxy cell = fixture.proxy.openCellProxy(3, fixture.routes::get, fixture);
+    private final CellProxy cell = fixture.proxy.openCellProxy(3, fixture.routes::get, fixture);
     private final HostLinks links = cell.openLinks(2);
     private final LinkMonitor monitor = fixture.monitorLinks(links, new Sender(2, 1));
     private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();

@@ -43,7 +43,7 @@ class InterceptionTest {
     private static final String RENEW = "*1\r\n$5\r\nRENEW\r\n";
 
     private final LinkFixture fixture = new LinkFixture(Profiles.load("quick"), false);
-    private final LinkProxy cell = fixture.proxy.openCellProxy(3, fixture.routes::get, fixture);
+    private final CellProxy cell = fixture.proxy.openCellProxy(3, fixture.routes::get, fixture);
     private final HostLinks links = cell.openLinks(2);
     private final Interception interception = cell.getInterception();
     private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();

@@ -49,7 +49,7 @@ public final class LinkFixture implements Recorder, AutoCloseable {
     public final Map<LinkTarget, Route> routes = new ConcurrentHashMap<>();
     public final Queue<Event> events = new ConcurrentLinkedQueue<>();
     public final Plan plan;
-    public final LinkProxy proxy;
+    public final RunProxy proxy;
     /** Added to the recorder's time. */
     final AtomicLong clockOffsetNs = new AtomicLong();
 
@@ -83,7 +83,7 @@ public final class LinkFixture implements Recorder, AutoCloseable {
                         List.of(new ServiceSpec("store", List.of("store"), Map.of(), List.of(), claimLink, timeout))));
         client = new JsonClient(VERTX, credentials);
         server = new JsonServer(VERTX, credentials, getTunnelAddress());
-        proxy = new LinkProxy(
+        proxy = new RunProxy(
                 new LinkSettings(plan.getManifest(), profile.hosts(), plan.getStallThreshold(), outageTimeout),
                 "run-1",
                 routes::get,

@@ -52,7 +52,7 @@ class RejectionTest {
     private static final String ABORTED = encodeMessage('Z', "E");
 
     private final LinkFixture fixture = new LinkFixture(Profiles.load("quick"), false);
-    private final LinkProxy cell = fixture.proxy.openCellProxy(3, fixture.routes::get, fixture);
+    private final CellProxy cell = fixture.proxy.openCellProxy(3, fixture.routes::get, fixture);
     private final HostLinks links = cell.openLinks(2);
     private final List<Message> requests = new CopyOnWriteArrayList<>();
 

@@ -35,8 +35,9 @@ import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
-import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.proxy.CellProxy;
 import dev.effectcert.proxy.MemberLockstep;
+import dev.effectcert.proxy.RunProxy;
 import dev.effectcert.proxy.message.Interception;
 import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.engine.EngineLauncher;
@@ -68,7 +69,7 @@ final class ProcessCell implements Cell, AutoCloseable {
     private final DeploymentGateway gateway;
     private final CellHooks hooks;
     private final Deployment deployment;
-    private final LinkProxy proxy;
+    private final CellProxy proxy;
     private final CellWorkflows workflows;
     private final CellFaults faults;
     private final @Nullable PreviousBuild previousBuild;
@@ -79,7 +80,7 @@ final class ProcessCell implements Cell, AutoCloseable {
     private volatile @Nullable CompletableFuture<Boolean> clockJump;
 
     /** Starts no process. The cell owns {@code launcher} and {@code tasks}. */
-    ProcessCell(int number, RunContext context, LinkProxy runProxy, EngineLauncher launcher, TaskScope tasks) {
+    ProcessCell(int number, RunContext context, RunProxy runProxy, EngineLauncher launcher, TaskScope tasks) {
         this.tasks = tasks;
         this.launcher = launcher;
         plan = context.plan();

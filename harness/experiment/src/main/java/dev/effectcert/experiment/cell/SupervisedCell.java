@@ -20,7 +20,7 @@ import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.SurvivedFaults;
 import dev.effectcert.plan.experiment.Trace;
-import dev.effectcert.proxy.LinkProxy;
+import dev.effectcert.proxy.RunProxy;
 import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.EngineStartException;
@@ -76,7 +76,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     /** Starts no process. The cell owns {@code launcher}. */
     public static SupervisedCell createCell(
-            int number, RunContext context, LinkProxy proxy, EngineLauncher launcher, SharedObservations observations) {
+            int number, RunContext context, RunProxy proxy, EngineLauncher launcher, SharedObservations observations) {
         return new SupervisedCell(
                 context, observations, tasks -> new ProcessCell(number, context, proxy, launcher, tasks));
     }

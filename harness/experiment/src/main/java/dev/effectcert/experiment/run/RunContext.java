@@ -8,8 +8,8 @@ import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.secret.ManifestSecrets;
-import dev.effectcert.proxy.LinkProxy;
 import dev.effectcert.proxy.LinkSettings;
+import dev.effectcert.proxy.RunProxy;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.RunDirectory;
 import dev.effectcert.supervisor.sandbox.Sandbox;
@@ -41,8 +41,8 @@ public record RunContext(
                 new RemoteRoutes(share, plan.getGroups()));
     }
 
-    public LinkProxy openProxy(Deployment mainDeployment, JsonClient tunnelClient, Duration outageTimeout) {
-        return new LinkProxy(
+    public RunProxy openProxy(Deployment mainDeployment, JsonClient tunnelClient, Duration outageTimeout) {
+        return new RunProxy(
                 new LinkSettings(
                         plan.getManifest(), plan.getProfile().hosts(), plan.getStallThreshold(), outageTimeout),
                 share.run().runId(),
