@@ -123,7 +123,7 @@ public final class ActiveLab implements AutoCloseable {
 
     /** Lists the registry's losses or, once it has none, those of the other shards. */
     public List<LostWrite> listLostWrites() {
-        List<LostWrite> lostWrites = lab.rollbacks().listLostWrites();
+        List<LostWrite> lostWrites = lab.rollbacks().getRecovery().listLostWrites();
         if (!lostWrites.isEmpty()) {
             return lostWrites;
         }
@@ -133,7 +133,7 @@ public final class ActiveLab implements AutoCloseable {
 
     /** Accepts and returns what {@link #listLostWrites} lists. */
     public List<LostWrite> acceptLostWrites() {
-        List<LostWrite> lostWrites = lab.rollbacks().acceptRollback(results::repeatPurge);
+        List<LostWrite> lostWrites = lab.rollbacks().getRecovery().acceptRollback(results::repeatPurge);
         if (!lostWrites.isEmpty()) {
             return lostWrites;
         }

@@ -68,7 +68,7 @@ class RollbackDetectorTest extends RegistryFixture {
         startEpoch(nodes.subList(1, 2));
         assertThat(detector.findProblem()).isPresent();
         assertThatThrownBy(() -> detector.confirmRun("run", _ -> true)).hasMessageContaining("rolled back");
-        assertThat(detector.acceptRollback(purgedRuns::add))
+        assertThat(detector.getRecovery().acceptRollback(purgedRuns::add))
                 .containsExactly(
                         new LostWrite("run-attempt2", "red", LostWrite.Kind.QUEUED, null),
                         new LostWrite("cancelled", "red", LostWrite.Kind.CANCELLED, null),
@@ -94,7 +94,7 @@ class RollbackDetectorTest extends RegistryFixture {
         runs.updateRun("run", run -> run.withSchedule(new RunArchives.Archive("schedule", 1)));
         startEpoch(nodes);
 
-        detector.acceptRollback(purgedRuns::add);
+        detector.getRecovery().acceptRollback(purgedRuns::add);
 
         assertThat(runs.getRun("run").listRequiredArchives()).isEmpty();
     }
@@ -124,10 +124,10 @@ class RollbackDetectorTest extends RegistryFixture {
         Files.write(file, content);
 
         startEpoch(nodes.subList(0, 1));
-        assertThatThrownBy(() -> detector.acceptRollback(purgedRuns::add))
+        assertThatThrownBy(() -> detector.getRecovery().acceptRollback(purgedRuns::add))
                 .hasMessageContaining(file.getFileName().toString());
         startEpoch(nodes);
-        assertThat(detector.acceptRollback(purgedRuns::add))
+        assertThat(detector.getRecovery().acceptRollback(purgedRuns::add))
                 .extracting(LostWrite::outcome)
                 .containsExactly(Outcome.FAIL);
     }
@@ -139,7 +139,7 @@ class RollbackDetectorTest extends RegistryFixture {
         storeCompletion(Outcome.RUNNER_BLOCKED);
 
         startEpoch(nodes);
-        detector.acceptRollback(purgedRuns::add);
+        detector.getRecovery().acceptRollback(purgedRuns::add);
         startEpoch(nodes);
         assertThat(detector.findProblem()).isEmpty();
         assertThat(runs.getRun("run").completion().warnings())
@@ -157,10 +157,10 @@ class RollbackDetectorTest extends RegistryFixture {
         finishRun(Outcome.PASS);
         rollBackTo("run");
         startEpoch(nodes.subList(1, 2));
-        detector.acceptRollback(purgedRuns::add);
+        detector.getRecovery().acceptRollback(purgedRuns::add);
 
         startEpoch(nodes);
-        assertThat(detector.acceptRollback(purgedRuns::add))
+        assertThat(detector.getRecovery().acceptRollback(purgedRuns::add))
                 .extracting(LostWrite::outcome)
                 .containsExactly(Outcome.FAIL);
     }
@@ -196,7 +196,7 @@ class RollbackDetectorTest extends RegistryFixture {
         runs.updateRun("run", run -> run.withPublication(createCompletion(Outcome.PASS)));
         startEpoch(nodes);
 
-        assertThat(detector.acceptRollback(purgedRuns::add))
+        assertThat(detector.getRecovery().acceptRollback(purgedRuns::add))
                 .extracting(LostWrite::kind)
                 .contains(LostWrite.Kind.FINISHED);
 
@@ -217,7 +217,7 @@ class RollbackDetectorTest extends RegistryFixture {
         storeCompletion(Outcome.PASS);
         startEpoch(nodes);
 
-        assertThat(detector.acceptRollback(purgedRuns::add))
+        assertThat(detector.getRecovery().acceptRollback(purgedRuns::add))
                 .containsExactly(new LostWrite("run", "red", LostWrite.Kind.PURGED, null));
         assertThat(runs.getRun("run").archives().evidencePurged()).isTrue();
         assertThat(purgedRuns).containsExactly(runs.getRun("run"));
@@ -237,7 +237,7 @@ class RollbackDetectorTest extends RegistryFixture {
         rollBackTo();
         startEpoch(nodes);
 
-        detector.acceptRollback(purgedRuns::add);
+        detector.getRecovery().acceptRollback(purgedRuns::add);
 
         assertThat(runs.getRun("run"))
                 .returns(Outcome.FAIL, RunRecord::getOutcome)
@@ -367,7 +367,7 @@ class RollbackDetectorTest extends RegistryFixture {
         instanceIds.set(Set.of("other"));
 
         assertThatThrownBy(() -> detector.checkEarlierRuns(_ -> true, quorum)).hasMessageContaining("other records");
-        assertThatThrownBy(detector::listLostWrites).hasMessageContaining("other records");
+        assertThatThrownBy(detector.getRecovery()::listLostWrites).hasMessageContaining("other records");
         assertThat(session.isOpen()).isFalse();
     }
 
@@ -375,7 +375,7 @@ class RollbackDetectorTest extends RegistryFixture {
     void shouldNotEndTheEpochForARecordWithAnUnpairedSurrogate() {
         runs.updateRun("run", run -> run.withRejection("cause" + Character.MIN_HIGH_SURROGATE));
 
-        assertThat(detector.listLostWrites()).isEmpty();
+        assertThat(detector.getRecovery().listLostWrites()).isEmpty();
         assertThat(session.isOpen()).isTrue();
     }
 
