@@ -13,22 +13,18 @@ import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
-import dev.effectcert.experiment.interpreter.state.TestedSchedule;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
-import dev.effectcert.experiment.trace.PointMatcher;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
-import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,41 +40,28 @@ final class Interpreter implements CellListener, MessageInterceptor {
     /** While a host waits at a point or in a round of a race. */
     static final long PROMPT_TICK_MS = 10;
 
-    private static final int SECOND_BRANCH = 2;
-
     private record StoredEffect(Attempt attempt, PendingResponse ack, Stopwatch age) {}
 
     private final Cell cell;
 
     private final HoldTimes times;
     private final int firstHost;
-    private final boolean isTraced;
-    /** Branches that left their gates together would interleave their messages and effects differently in each run. */
-    private final boolean tracesBranches;
-    /** A status request may itself recover a step that looks stuck. Beside a fault, its delay would be noise. */
-    private final boolean pollsSlowStep;
-
     private final Siblings siblings;
     private final MessageHolds holds;
     private final TestedWorkflow workflow;
     private final BackgroundWorkflows background;
     private final Setup setup;
     private final WaitDriver waits;
-    private final TracedRecovery recovery;
-    private final PointMatcher matcher;
+    private final PointTracker points;
+    private final GateHolds gateHolds;
+    private final StatusPolicy statusPolicy;
     private final Stopwatch sinceProgress;
     private final Stopwatch sinceEffect;
     private final InjectionSequence injections;
-    private final List<Observation> observations = new ArrayList<>();
-    /** By step, the age of its first gate entry since the last point. */
-    private final Map<Integer, Stopwatch> entryAges = new HashMap<>();
-
     private final Map<Integer, Integer> entryCountsByHost = new HashMap<>();
     private final List<StoredEffect> earlyEffects = new ArrayList<>();
     private boolean hasStarted;
     private boolean hasEnded;
-
-    private int lastExecutor = TestedWorkflow.FIRST_HOST;
 
     /** If {@code isTraced}, it keeps its observations, and holds each gate after the last fault past a heartbeat. */
     Interpreter(Cell cell, HoldTimes times, IdleTraffic idleTraffic, Experiment experiment, boolean isTraced) {
@@ -106,19 +89,17 @@ final class Interpreter implements CellListener, MessageInterceptor {
         this.siblings = siblings;
         this.times = times;
         firstHost = experiment.computeFirstHost();
-        this.isTraced = isTraced;
-        tracesBranches = isTraced && experiment.workflow().branched();
         injections = new InjectionSequence(experiment.injections(), siblings);
         boolean awaitsDispatch = experiment.precondition() == Precondition.CONTENDED
                 || experiment.injections().stream()
                         .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
-        pollsSlowStep = experiment.workflow().waitKind() == null
-                && experiment.injections().stream().allMatch(injection -> injection.action() == ActionKind.HOLD_STEP);
         workflow = TestedWorkflow.create(cell, times, experiment.workflow(), awaitsDispatch);
         waits = new WaitDriver(experiment.workflow().waitKind(), times, workflow, injections, cell.getRecorder());
-        recovery = new TracedRecovery(experiment);
         setup = new Setup(experiment, isTraced, times, background, cell.getHostCount());
-        matcher = new PointMatcher(workflow.getDeclaration().id());
+        points = new PointTracker(cell, workflow, injections, setup, siblings, isTraced, this::startInjection);
+        gateHolds = new GateHolds(experiment, isTraced, times, workflow, injections, setup, waits);
+        statusPolicy = new StatusPolicy(
+                experiment, isTraced, cell.getManifest().guarantee(), times, workflow, injections, waits);
         sinceProgress = new Stopwatch(cell.getRecorder());
         sinceEffect = new Stopwatch(cell.getRecorder());
     }
@@ -153,29 +134,29 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 sinceProgress.restart();
                 sinceEffect.restart();
             }
-            passPoint(Point.SUBMISSION, new Trigger(cell.getSender(lastExecutor)));
+            points.passPoint(Point.SUBMISSION, points.createDefaultTrigger());
         }
         setup.pollSettledGate(workflow.getEffectCount(), sinceEffect).ifPresent(gate -> {
             workflow.openGates(other -> setup.isWaitingSibling(other, gate));
-            passGate(gate);
+            points.passGate(gate);
         });
         injections.streamStarted().forEach(ActiveInjection::advanceInjection);
-        if (isAwaited(Point.PREVIOUS_FAULT)
-                || (isAwaited(Point.WAIT) && waits.isAtWaitPoint())
-                || (isAwaited(Point.WAIT_END) && waits.isAtWaitEnd())) {
-            startInjection(new Trigger(cell.getSender(lastExecutor)));
+        if (points.isAwaited(Point.PREVIOUS_FAULT)
+                || (points.isAwaited(Point.WAIT) && waits.isAtWaitPoint())
+                || (points.isAwaited(Point.WAIT_END) && waits.isAtWaitEnd())) {
+            startInjection(points.createDefaultTrigger());
         }
         List<StoredEffect> effects = List.copyOf(earlyEffects);
         earlyEffects.clear();
         effects.forEach(this::passEffect);
         boolean isCompleted = workflow.isCompleted();
         if (isCompleted && injections.streamStarted().allMatch(ActiveInjection::isHealed)) {
-            passPoint(Point.COMPLETION, new Trigger(cell.getSender(lastExecutor)));
+            points.passPoint(Point.COMPLETION, points.createDefaultTrigger());
         }
         advanceClient();
         setup.finishBurst();
         waits.advanceClient();
-        workflow.openGates(gate -> !holdsGate(gate));
+        workflow.openGates(gate -> !gateHolds.holdsGate(gate));
         endIfDone(isCompleted);
         return hasEnded;
     }
@@ -227,7 +208,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     }
 
     synchronized List<Observation> listObservations() {
-        return List.copyOf(observations);
+        return points.listObservations();
     }
 
     @Override
@@ -236,12 +217,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             return Decision.PASS;
         }
         holds.noteMessage(message);
-        Trigger trigger = new Trigger(cell.getSender(message.host()), message, null);
-        boolean isPeriodic =
-                workflow instanceof TestedSchedule || !workflow.listHeldGates().isEmpty();
-        Optional<ActiveInjection> started = passPoints(
-                        matcher.matchMessage(message, workflow.getEffectCount(), isPeriodic), trigger)
-                .or(() -> findAckPoint(message).flatMap(point -> passPoints(List.of(point), trigger)));
+        Optional<ActiveInjection> started = points.passMessage(message);
         Decision decision = injections
                 .offerToActions(action ->
                         Optional.of(action.interceptMessage(message)).filter(result -> result != Decision.PASS))
@@ -257,8 +233,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     @Override
     public synchronized void onClaimEntry(Sender sender, int step, Runnable release) {
-        Optional<ActiveInjection> started = isTestedStep(step) && isAwaited(Point.CLAIM)
-                ? passPoints(List.of(Point.CLAIM), new Trigger(sender))
+        Optional<ActiveInjection> started = isTestedStep(step) && points.isAwaited(Point.CLAIM)
+                ? points.passPoints(List.of(Point.CLAIM), new Trigger(sender))
                 : Optional.empty();
         started.ifPresentOrElse(injection -> injection.setTriggerRelease(release), release);
     }
@@ -274,15 +250,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
             return;
         }
         Gate gate = workflow.holdGate(workflow.toStepIndex(step), sender, response);
-        entryAges.putIfAbsent(gate.step(), gate.age());
+        gateHolds.observeGate(gate);
         entryCountsByHost.merge(sender.host(), 1, Integer::sum);
         setup.observeGate(gate);
         injections.findParticipant().ifPresent(participant -> participant.observeGate(gate));
-        recovery.observeGate(gate);
-        matcher.observeGate(sender.host(), workflow.getEffectCount());
+        points.observeGate(gate);
         injections.streamStarted().forEach(injection -> injection.observeGate(gate));
-        passGate(gate);
-        workflow.openGates(heldGate -> !holdsGate(heldGate));
+        points.passGate(gate);
+        workflow.openGates(heldGate -> !gateHolds.holdsGate(heldGate));
         notifyAll();
     }
 
@@ -292,7 +267,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             return Optional.empty();
         }
         injections.findParticipant().ifPresent(Participant::observeAttempt);
-        Optional<ActiveInjection> started = passAttempt(Point.Kind.ATTEMPT, attempt);
+        Optional<ActiveInjection> started = points.passAttempt(Point.Kind.ATTEMPT, attempt);
         Optional<Refusal> refusal = injections.offerToActions(action -> action.chooseRefusal(attempt));
         // A refusal cannot be held, so the next point must be awaited before the host sees it.
         started.ifPresent(ActiveInjection::advanceInjection);
@@ -319,14 +294,15 @@ final class Interpreter implements CellListener, MessageInterceptor {
         PendingResponse ack = effect.ack();
         Point point = Point.atStep(
                 Point.Kind.EFFECT, attempt.step() - workflow.getDeclaration().firstStep());
-        boolean isOwnerResuming = isAwaited(point) && injections.isHealing(attempt.sender());
+        boolean isOwnerResuming = points.isAwaited(point) && injections.isHealing(attempt.sender());
         if ((isOwnerResuming || injections.awaitsSuccessor(point, attempt.sender()))
-                && !(isAwaited(point) && cell.isHostAvailable(attempt.sender().host()))
+                && !(points.isAwaited(point)
+                        && cell.isHostAvailable(attempt.sender().host()))
                 && !effect.age().hasReached(times.getSettleTime())) {
             earlyEffects.add(effect);
             return;
         }
-        Optional<ActiveInjection> started = passAttempt(Point.Kind.EFFECT, attempt);
+        Optional<ActiveInjection> started = points.passAttempt(Point.Kind.EFFECT, attempt);
         if (injections.offerAck(attempt, ack)) {
             notifyAll();
         } else if (started.isPresent()) {
@@ -339,64 +315,12 @@ final class Interpreter implements CellListener, MessageInterceptor {
         }
     }
 
-    /** Returns the awaited point, if it is the one after an ack and {@code message} reaches it. */
-    private Optional<Point> findAckPoint(Message message) {
-        return injections
-                .findNextPoint()
-                .filter(point -> point.kind() == Point.Kind.ACK
-                        && point.step() < workflow.getEffectCount()
-                        && (message.kind() == Message.Kind.REPLY || message.isCall())
-                        && message.host() == lastExecutor);
-    }
-
     private boolean isTestedStep(int step) {
         return !hasEnded && workflow.getDeclaration().containsStep(step);
     }
 
-    private void passGate(Gate gate) {
-        lastExecutor = gate.sender().host();
-        passPoint(Point.atStep(Point.Kind.GATE, gate.step()), new Trigger(gate.sender()));
-    }
-
-    private Optional<ActiveInjection> passAttempt(Point.Kind kind, Attempt attempt) {
-        lastExecutor = attempt.sender().host();
-        Point point = Point.atStep(kind, workflow.toStepIndex(attempt.step()));
-        return passPoints(List.of(point), new Trigger(attempt.sender(), null, attempt));
-    }
-
-    private void passPoint(Point point, Trigger trigger) {
-        var _ = passPoints(List.of(point), trigger);
-    }
-
-    /** Notes an event that matches {@code points}, and starts the next injection if it awaits one of them. */
-    private Optional<ActiveInjection> passPoints(List<Point> points, Trigger trigger) {
-        siblings.observeEvent(points);
-        if (isTraced && (trigger.message() == null || !workflow.hasPolledStatus())) {
-            observations.add(new Observation(
-                    points,
-                    trigger.message(),
-                    injections.countApplied(),
-                    workflow.isAccepted(),
-                    !workflow.listHeldGates().isEmpty()));
-        }
-        // A host can be under one fault only, so a second fault waits for another host, or for the healing.
-        // A slow step is no fault of its host, which may recover a step before it is ready. Nor is a refusal.
-        boolean isHostFree = injections.countApplied() == 0
-                || injections.isNextAction(ActionKind.HOLD_STEP)
-                || (points.getFirst().kind() == Point.Kind.ATTEMPT && injections.isHealing(trigger.sender()))
-                || cell.isHostAvailable(trigger.sender().host());
-        return isHostFree
-                        && points.stream().anyMatch(this::isAwaited)
-                        && injections
-                                .findParticipant()
-                                .filter(Participant::skipPoint)
-                                .isEmpty()
-                ? Optional.of(startInjection(trigger))
-                : Optional.empty();
-    }
-
     private ActiveInjection startInjection(Trigger trigger) {
-        entryAges.clear();
+        gateHolds.clearEntryAges();
         notifyAll();
         return injections.startNext(new ActionContext(
                 cell,
@@ -408,76 +332,21 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 trigger));
     }
 
-    private boolean holdsGate(Gate gate) {
-        return holdsGateAlone(gate)
-                || injections
-                        .findParticipant()
-                        .filter(participant -> participant.holdsGate(gate))
-                        .isPresent();
-    }
-
     /** Returns whether the experiment would hold {@code gate} if it had no siblings. */
     synchronized boolean holdsGateAlone(Gate gate) {
-        boolean awaitsHeartbeat = injections
-                .findNextPoint()
-                .map(point -> needsTracedHold(point, gate))
-                .orElse(isTraced
-                        && waits.needsTracedHeartbeats(gate.step())
-                        && !recovery.hasEndedBefore(gate, workflow.getEffectCount()));
-        Stopwatch entryAge = entryAges.get(gate.step());
-        Duration hold =
-                tracesBranches && gate.step() == SECOND_BRANCH ? times.getSecondBranchHold() : times.getHeartbeatTime();
-        return (awaitsHeartbeat && entryAge != null && !entryAge.hasReached(hold))
-                || setup.holdsGate(gate)
-                || holdsGateForInjection(gate);
+        return gateHolds.holdsGateAlone(gate);
     }
 
-    private boolean holdsGateForInjection(Gate gate) {
-        return injections.streamStarted().anyMatch(injection -> injection.holdsGate(gate));
-    }
-
-    /** The message may be a heartbeat of the running step. With an outbox, that step can be ahead of the effects. */
-    private boolean needsTracedHold(Point point, Gate gate) {
-        if (!point.kind().isMessage()) {
-            return isTraced && point.kind() == Point.Kind.ATTEMPT;
-        }
-        int effectCount = workflow.getEffectCount();
-        return effectCount <= point.step() && point.step() <= Math.max(effectCount, gate.step());
-    }
-
-    private boolean isAwaited(Point point) {
-        return setup.isComplete()
-                && !injections.isApplying()
-                && injections
-                        .findNextPoint()
-                        .filter(next -> next.matchesEvent(point))
-                        .isPresent();
-    }
-
-    /** A status request can share a statement with a claim, so none is sent while the engine's own messages matter. */
     private void advanceClient() {
         if (!injections.isApplying()) {
             workflow.advanceSubmission(firstHost, times.getSettleTime());
         }
-        boolean awaitsMessage = injections
-                .findNextPoint()
-                .map(point -> point.kind().isMessage())
-                .orElse(isTraced);
-        boolean mayAbandon = injections.hasRefusedAttempt()
-                || (injections.countApplied() > 0 && cell.getManifest().guarantee() == Guarantee.AT_MOST_ONCE);
         // A status request ends a trace's messages, so its own holds and timers do not count towards the timeout.
         // The gate of a crashed owner does, since it stays held until the status shows the completion.
-        if (isTraced
-                && workflow.listHeldGates().stream()
-                        .anyMatch(gate -> entryAges.containsKey(gate.step()) && !holdsGateForInjection(gate))) {
+        if (gateHolds.hasTracedHold()) {
             sinceEffect.restart();
         }
-        Duration statusTimeout = isTraced ? waits.getProgressTimeout() : times.getHoldTimeout();
-        boolean isStatusDue = workflow.hasLastEffect()
-                ? !awaitsMessage
-                        || sinceEffect.hasReached(times.getReactionTime().multipliedBy(2))
-                : (mayAbandon && !awaitsMessage) || sinceEffect.hasReached(statusTimeout);
-        if (isStatusDue || (pollsSlowStep && injections.countApplied() > 0)) {
+        if (statusPolicy.isPollDue(sinceEffect)) {
             workflow.pollStatus(host -> affectsHost(host) || siblings.affectsHost(host));
         }
     }
