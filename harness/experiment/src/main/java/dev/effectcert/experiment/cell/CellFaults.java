@@ -2,7 +2,7 @@ package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
-import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.experiment.cell.api.CellFault;
 import dev.effectcert.experiment.cell.api.HostFault;
 import dev.effectcert.experiment.fault.ActiveFault;
@@ -135,14 +135,13 @@ final class CellFaults {
             Fault fault, List<? extends Supervisor> targets, Supplier<List<AppliedFault>> applier) {
         List<Host> hosts = fault.hosts().stream().map(deployment::getHost).toList();
         FaultLog log = new FaultLog(recorder, List.of(fault));
-        List<? extends Supervisor> reserved =
-                targets.stream().filter(Supervisor::tryReserve).toList();
-        if (targets.isEmpty() || reserved.size() < targets.size()) {
-            reserved.forEach(Supervisor::releaseReservation);
-            log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
+        Supplier<Optional<FaultStarted>> start = () -> targets.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new FaultStarted(
+                        fault.id(), hosts.stream().map(Host::getSender).toList()));
+        if (!log.startFault(fault.id(), targets, start)) {
             return Optional.empty();
         }
-        log.recordStart(fault.id(), hosts.stream().map(Host::getSender).toList());
         boolean wasAnchorHeld = fault.role() == Fault.Role.EXECUTOR;
         return Optional.of(new ActiveFault(fault, targets, applier.get(), wasAnchorHeld, log, tasks));
     }

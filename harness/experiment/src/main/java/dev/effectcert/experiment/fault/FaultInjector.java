@@ -1,6 +1,6 @@
 package dev.effectcert.experiment.fault;
 
-import dev.effectcert.evidence.event.FaultEvent.SkipReason;
+import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
@@ -20,13 +20,7 @@ public record FaultInjector(RunContext context, Deployment deployment, FaultLog 
     public Optional<ActiveFault> injectFault(Fault fault, Breakpoint anchor, Sender executor) {
         List<Host> hosts = (fault.role() == Fault.Role.EXECUTOR ? List.of(executor.host()) : fault.hosts())
                 .stream().map(deployment::getHost).toList();
-        List<Host> reserved = hosts.stream().filter(Host::tryReserve).toList();
-        List<Sender> senders = hosts.stream().map(Host::getSender).toList();
-        // A request can outlive the incarnation that sent it.
-        boolean executorExited = fault.role() == Fault.Role.EXECUTOR && !senders.contains(executor);
-        if (reserved.size() < hosts.size() || executorExited || !log.recordStart(fault.id(), senders)) {
-            reserved.forEach(Host::releaseReservation);
-            log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
+        if (!log.startFault(fault.id(), hosts, () -> createStart(fault, hosts, executor))) {
             return Optional.empty();
         }
         // A crash closes the connection, so it is checked before the fault.
@@ -47,12 +41,18 @@ public record FaultInjector(RunContext context, Deployment deployment, FaultLog 
                 : crashServices(fault);
     }
 
+    private static Optional<FaultStarted> createStart(Fault fault, List<Host> hosts, Sender executor) {
+        List<Sender> senders = hosts.stream().map(Host::getSender).toList();
+        // A request can outlive the incarnation that sent it.
+        boolean hasExecutorExited = fault.role() == Fault.Role.EXECUTOR && !senders.contains(executor);
+        return hasExecutorExited ? Optional.empty() : Optional.of(new FaultStarted(fault.id(), senders));
+    }
+
     private Optional<ActiveFault> crashServices(Fault fault) {
         List<Service> services = deployment.getServices();
-        List<Service> reserved = services.stream().filter(Service::tryReserve).toList();
-        if (services.isEmpty() || reserved.size() < services.size() || !log.recordStart(fault.id(), List.of())) {
-            reserved.forEach(Service::releaseReservation);
-            log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
+        Optional<FaultStarted> start =
+                services.isEmpty() ? Optional.empty() : Optional.of(new FaultStarted(fault.id(), List.of()));
+        if (!log.startFault(fault.id(), services, () -> start)) {
             return Optional.empty();
         }
         return Optional.of(new ActiveFault(

@@ -6,11 +6,13 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.FaultEvent.SkipReason;
-import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.supervisor.engine.Supervisor;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Records each planned fault's events once and in a valid order, whichever tasks report them. Thread-safe. */
 public final class FaultLog {
@@ -55,11 +57,25 @@ public final class FaultLog {
         }
     }
 
-    /** Returns false if the fault has been skipped, and so must not be applied. */
-    public boolean recordStart(int fault, List<Sender> targets) {
-        return recordStart(new FaultStarted(fault, targets));
+    /**
+     * Reserves {@code targets} and records the start of {@code fault}, or else skips it and leaves no target reserved.
+     *
+     * @param start is called once all targets are reserved, and returns empty if the fault no longer applies
+     * @return whether the caller must apply the fault
+     */
+    public boolean startFault(int fault, List<? extends Supervisor> targets, Supplier<Optional<FaultStarted>> start) {
+        List<? extends Supervisor> reserved =
+                targets.stream().filter(Supervisor::tryReserve).toList();
+        boolean hasStarted = reserved.size() == targets.size()
+                && start.get().map(this::recordStart).orElse(false);
+        if (!hasStarted) {
+            reserved.forEach(Supervisor::releaseReservation);
+            skipFault(fault, SkipReason.TARGET_UNAVAILABLE);
+        }
+        return hasStarted;
     }
 
+    /** Returns false if the fault has been skipped, and so must not be applied. */
     synchronized boolean recordStart(FaultStarted start) {
         if (!states.replace(start.fault(), State.PLANNED, State.STARTED)) {
             return false;

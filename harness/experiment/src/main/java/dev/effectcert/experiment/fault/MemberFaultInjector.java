@@ -37,10 +37,7 @@ public record MemberFaultInjector(Deployment deployment, FaultLog log, TaskScope
         List<Service> targets = member == null || fault.kind() == Fault.Kind.PARTITION
                 ? List.of()
                 : List.of(deployment.getMember(member));
-        List<Service> reserved = targets.stream().filter(Service::tryReserve).toList();
-        if (reserved.size() < targets.size() || !log.recordStart(new FaultStarted(fault.id(), List.of(), member))) {
-            reserved.forEach(Service::releaseReservation);
-            log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
+        if (!log.startFault(fault.id(), targets, () -> Optional.of(new FaultStarted(fault.id(), List.of(), member)))) {
             return Optional.empty();
         }
         AppliedFault applied = AppliedFault.applyToMembers(fault, member, deployment);

@@ -109,7 +109,7 @@ class ActiveFaultTest {
         Fault fault =
                 new Fault(0, kind, Fault.Anchor.WORKFLOW_STARTED, Fault.Role.HOST_SET, 0, 0, List.of(0, 1), null, 0);
         FaultLog log = new FaultLog(recorder, List.of(fault));
-        log.recordStart(fault.id(), List.of());
+        log.recordStart(new FaultStarted(fault.id(), List.of()));
         List<AppliedFault> appliedFaults = Stream.of(firstHost, new CompletableFuture<Boolean>())
                 .map(confirmation -> new AppliedFault(confirmation, () -> confirmation.complete(false)))
                 .toList();

@@ -23,7 +23,7 @@ class FaultLogTest {
 
     @Test
     void shouldHealLandedFaultAndNeverSkipIt() {
-        assertThat(log.recordStart(4, TARGETS)).isTrue();
+        assertThat(log.recordStart(new FaultStarted(4, TARGETS))).isTrue();
         log.recordLanding(4, true);
         log.skipRemainingFaults();
         assertThat(log.hasActiveFault()).isTrue();
@@ -35,7 +35,7 @@ class FaultLogTest {
 
     @Test
     void shouldSkipFaultThatNeverLanded() {
-        log.recordStart(4, TARGETS);
+        log.recordStart(new FaultStarted(4, TARGETS));
         log.recordEnd(4);
         log.recordLanding(4, true);
         assertThat(log.hasActiveFault()).isFalse();
@@ -47,7 +47,7 @@ class FaultLogTest {
     void shouldSkipOnceAndRefuseLaterStart() {
         log.skipRemainingFaults();
         log.skipRemainingFaults();
-        assertThat(log.recordStart(4, TARGETS)).isFalse();
+        assertThat(log.recordStart(new FaultStarted(4, TARGETS))).isFalse();
         assertThat(recorder.events).containsExactly(new FaultSkipped(4, SkipReason.ANCHOR_NOT_REACHED));
     }
 }
