@@ -1,28 +1,17 @@
 package dev.effectcert.experiment.interpreter;
 
 import dev.effectcert.evidence.Recorder;
-import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.experiment.action.Action;
-import dev.effectcert.experiment.action.Actions;
 import dev.effectcert.experiment.interpreter.Approach.Wave;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.plan.HoldTimes;
-import dev.effectcert.plan.experiment.ActionKind;
-import dev.effectcert.plan.experiment.BatchKey;
-import dev.effectcert.proxy.message.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * are dropped. Not thread-safe.
  */
 final class Rendezvous {
-    /** Fewer connections are more likely to have fixed roles, such as a client's and a worker's. */
-    private static final int MIN_POOL_SIZE = 3;
-
     /** The share of the parking time for which a few parked workflows may keep a majority waiting. */
     private static final int MINORITY_PERCENT = 30;
 
@@ -46,7 +32,7 @@ final class Rendezvous {
     }
 
     private final List<Participant> participants;
-    private final ActionKind action;
+    private final SharedFault fault;
     private final HoldTimes times;
     private final Duration longApproachTime;
     private final RivalHold rivals;
@@ -82,7 +68,8 @@ final class Rendezvous {
         this.rivals = rivals;
         this.isFirst = isFirst;
         this.clock = clock;
-        action = participants.getFirst().getInjection().action();
+        fault = new SharedFault(
+                this.participants, participants.getFirst().getInjection().action(), times);
         longApproachTime = times.getExpiryTime().plus(times.getHeartbeatTime()).plus(waitTime);
         sinceProgress = new Stopwatch(clock);
         areAllSubmitted = !isFirst;
@@ -201,18 +188,15 @@ final class Rendezvous {
 
     /** Returns the host that runs the most workflows, or else the one that gets the submissions. */
     private Optional<Integer> findOwner() {
-        return findMostFrequent(participants.stream().flatMap(participant -> participant.findHost().stream()))
+        return Participants.findMostFrequent(
+                        participants.stream().flatMap(participant -> participant.findHost().stream()))
                 .or(() -> isFirst ? Optional.of(TestedWorkflow.FIRST_HOST) : Optional.empty());
     }
 
     private void holdRivals(int owner) {
-        if (hitsOneHost()) {
+        if (fault.hitsOneHost()) {
             rivals.holdPolls(owner);
         }
-    }
-
-    private boolean hitsOneHost() {
-        return BatchKey.classifyAction(action) == BatchKey.Sharing.HOST;
     }
 
     private void startWave(Wave nextWave) {
@@ -286,77 +270,12 @@ final class Rendezvous {
     private void applyFault() {
         phase = Phase.APPLIED;
         rivals.releasePolls();
-        dropParticipants(participant -> !participant.isParked()
-                || participant.hasPassedPoint()
-                || !participant.isUndisturbed(times.getSettleTime())
-                || participant.hasOutwaitedLease(times.getHeartbeatTime())
-                || participant.findHoldTime().orElse(Duration.ZERO).compareTo(times.getSettleTime()) > 0);
-        if (hitsOneHost()) {
-            findMostFrequent(participants.stream().map(Rendezvous::getSender))
-                    .ifPresent(owner -> dropParticipants(
-                            participant -> !getSender(participant).equals(owner)));
-        }
-        if (action == ActionKind.DELAY_MESSAGE) {
-            dropForeignHeartbeats();
-            freeOneConnection();
-        }
-        if (participants.isEmpty()) {
-            return;
-        }
-        List<Action> faults = Actions.applySharedAction(
-                participants.getFirst().getInjection(),
-                participants.stream()
-                        .map(participant -> participant.getAction().getContext())
-                        .toList());
-        for (int index = 0; index < faults.size(); index++) {
-            participants.get(index).getAction().setFault(faults.get(index));
-        }
-        release = new SharedRelease(participants, times, clock);
-    }
-
-    /** A delayed heartbeat may end the lease of a workflow whose own delayed message, on another connection, would not. */
-    private void dropForeignHeartbeats() {
-        List<Long> connectionIds = participants.stream()
-                .filter(participant -> !participant.isPeriodic())
-                .map(participant -> getMessage(participant).connectionId())
-                .toList();
-        dropParticipants(participant -> participant.isPeriodic()
-                && connectionIds.stream()
-                        .anyMatch(id -> id != getMessage(participant).connectionId()));
-    }
-
-    /** The delays may have exhausted a pool, and a host without a connection could show no defect. */
-    private void freeOneConnection() {
-        List<Long> connectionIds = participants.stream()
-                .map(participant -> getMessage(participant).connectionId())
-                .distinct()
-                .toList();
-        if (connectionIds.size() >= MIN_POOL_SIZE) {
-            dropParticipants(participant -> getMessage(participant).connectionId() == connectionIds.getLast());
+        if (fault.applyFault()) {
+            release = new SharedRelease(participants, times, clock);
         }
     }
 
     private void dropParticipants(Predicate<Participant> isDropped) {
-        List<Participant> dropped = participants.stream().filter(isDropped).toList();
-        participants.removeAll(dropped);
-        dropped.forEach(Participant::dropExperiment);
-    }
-
-    private static Sender getSender(Participant participant) {
-        return participant.getAction().getContext().trigger().sender();
-    }
-
-    private static Message getMessage(Participant participant) {
-        return Objects.requireNonNull(
-                participant.getAction().getContext().trigger().message());
-    }
-
-    private static <T> Optional<T> findMostFrequent(Stream<T> values) {
-        return values
-                .collect(Collectors.groupingBy(Function.identity(), LinkedHashMap::new, Collectors.counting()))
-                .entrySet()
-                .stream()
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey);
+        Participants.dropMatching(participants, isDropped);
     }
 }
