@@ -6,7 +6,6 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.CellEvent.CellStarted;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
-import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.Sender;
@@ -33,7 +32,6 @@ import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.WorkflowStatus;
-import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.CellProxy;
 import dev.effectcert.proxy.MemberLockstep;
@@ -53,7 +51,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
@@ -153,6 +150,10 @@ final class ProcessCell implements Cell, AutoCloseable {
         deployment.startHosts(proxy, IntStream.range(0, HOST_COUNT).boxed().toList());
     }
 
+    CellCleaner createCleaner() {
+        return new CellCleaner(this, deployment, workflows, faults);
+    }
+
     Deployment getDeployment() {
         return deployment;
     }
@@ -160,64 +161,6 @@ final class ProcessCell implements Cell, AutoCloseable {
     /** Lists the cell's records so far, with those of its agent's stalls and phases. */
     List<EvidenceRecord> listRecords() {
         return List.copyOf(records);
-    }
-
-    /** Ends every fault and hold, and gives each unfinished workflow {@code recoveryDeadline} to complete. */
-    void finishWorkflows() {
-        setListener(new CellListener() {});
-        Waits.awaitResult(getInterception().releaseAllMessages());
-        faults.healAllFaults();
-        workflows.awaitWorkflows(
-                List.copyOf(deployment.getHosts()),
-                Deadline.fromTimeout(getManifest().timings().recoveryDeadline()));
-    }
-
-    /** Returns whether an exit could excuse a repeat of an unfinished workflow, or resume one that the engine has lost. */
-    boolean isRestartBlocked() {
-        return workflows.hasUnfinishedWorkflow()
-                && !listStaleHosts(/* includesFirstIncarnations= */ false).isEmpty();
-    }
-
-    /** Blocks, and returns whether the faults of members since the last call have led to a failover. Follows a workflow. */
-    boolean detectFailover() {
-        Deadline deadline = Deadline.fromTimeout(getManifest().timings().recoveryDeadline());
-        boolean hasFailedOver = faults.pollFailoverDetector()
-                .filter(detector -> detector.detectFailover(deadline))
-                .isPresent();
-        if (hasFailedOver) {
-            getRecorder().recordEvent(new FailoverSuspected());
-        }
-        return hasFailedOver;
-    }
-
-    /**
-     * Blocks, and returns whether a host was restarted. Follows {@link #finishWorkflows}.
-     *
-     * @param includesFirstIncarnations whether the hosts that have never been restarted count as stale too
-     */
-    boolean restartStaleHosts(boolean includesFirstIncarnations) {
-        List<Host> hosts = workflows.hasUnfinishedWorkflow() ? List.of() : listStaleHosts(includesFirstIncarnations);
-        faults.restartHosts(hosts);
-        return !hosts.isEmpty();
-    }
-
-    private List<Host> listStaleHosts(boolean includesFirstIncarnations) {
-        Set<Sender> senders = StaleIncarnations.findSenders(listRecords(), getStallThreshold());
-        List<Host> hosts = List.copyOf(deployment.getHosts());
-        List<Host> staleHosts = hosts.stream()
-                .filter(host -> senders.contains(host.getSender())
-                        || (includesFirstIncarnations && host.getSender().incarnation() == 1))
-                .toList();
-        // The exit of a host would end idle connections of its peers.
-        return !staleHosts.isEmpty() && getManifest().capabilities().contains(Capability.PEER_LINKS)
-                ? hosts
-                : staleHosts;
-    }
-
-    void runControls() {
-        CellControls controls = new CellControls();
-        setListener(controls);
-        controls.runControls(workflows, deployment, getManifest().timings(), this::finishWorkflows);
     }
 
     /** Blocks, unless the clocks have jumped. That can hang a correct engine, so the seal does not wait for it. */

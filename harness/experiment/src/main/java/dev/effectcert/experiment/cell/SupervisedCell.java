@@ -16,19 +16,16 @@ import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
 import dev.effectcert.experiment.scheduler.RetryRules;
-import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.SurvivedFaults;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.proxy.RunProxy;
-import dev.effectcert.supervisor.clock.Libfaketime;
 import dev.effectcert.supervisor.engine.EngineLauncher;
 import dev.effectcert.supervisor.engine.EngineStartException;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -39,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs traces and experiments on a {@link ProcessCell}, in a task scope of its own. A process that does not start costs
@@ -52,16 +48,13 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private final TaskScope runTasks;
     private final TaskScope tasks;
     private final ProcessCell cell;
+    private final CellCleaner cleaner;
+    private final SpecialKind kind;
     private final CellExplorer explorer;
     private final CellOutcomes outcomes;
     private final AtomicBoolean isStopped = new AtomicBoolean();
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
     private boolean hasRunControls;
-    private boolean canShiftClocks;
-
-    /** Null if each crash is a loss of power. A cell is denied its kind once another of that kind has failed to start. */
-    private @Nullable String powerLossFailure = "the engine did not start with its data directories on FUSE";
-
     private volatile boolean isClean = true;
     private volatile boolean isSpent;
 
@@ -71,6 +64,8 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         outcomes = new CellOutcomes(context.share().run(), context.plan());
         tasks = runTasks.openChildScope(this::handleFailure);
         cell = cellFactory.apply(tasks);
+        cleaner = cell.createCleaner();
+        kind = new SpecialKind(cell);
         explorer = new CellExplorer(cell, context.plan(), cell::listRecords, observations);
     }
 
@@ -104,21 +99,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
      * @param powerLossProbe returns why this machine cannot stage a loss of power
      */
     public boolean enableKindOf(Job job, Supplier<Optional<String>> powerLossProbe) {
-        if (job.experiment().hasUpgrade()) {
-            cell.enableUpgrades();
-            return true;
-        }
-        if (job.experiment().hasPowerLoss()) {
-            powerLossFailure = powerLossProbe.get().orElse(null);
-            if (powerLossFailure == null) {
-                cell.enablePowerLoss();
-            }
-            return powerLossFailure == null;
-        }
-        Optional<Path> library = job.getClockMode() == ClockMode.REAL ? Optional.empty() : Libfaketime.findLibrary();
-        library.ifPresent(path -> cell.enableClockShifts(path, job.getClockMode()));
-        canShiftClocks = library.isPresent();
-        return canShiftClocks;
+        return kind.enableKindOf(job, powerLossProbe);
     }
 
     @Override
@@ -165,7 +146,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             }
             RoundQueue rounds =
                     explorer.planRounds(jobs.stream().map(Job::experiment).toList());
-            cell.finishWorkflows();
+            cleaner.finishWorkflows();
             Deadline deadline = Deadline.fromTimeout(MAX_BATCH_TIME);
             List<Experiment> round = rounds.pollRound();
             while (!round.isEmpty() && !deadline.hasPassed() && (restartsHosts ? isReusable() : canRestage())) {
@@ -224,7 +205,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     /** The restart waits until a job needs it, so that the hosts of a cell's last experiment keep running. */
     private void restartStaleHosts(boolean includesFirstIncarnations) {
-        if (cell.restartStaleHosts(includesFirstIncarnations)) {
+        if (cleaner.restartStaleHosts(includesFirstIncarnations)) {
             // A lease that the old process held must not delay the experiment's workflow.
             cleanCell();
         }
@@ -249,9 +230,10 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     private Status runExperiment(Job job) {
         Experiment experiment = job.experiment();
-        if (experiment.hasPowerLoss() && powerLossFailure != null) {
-            skipPowerLoss(experiment, powerLossFailure);
-        } else if (canShiftClocks && experiment.hasClockJump()) {
+        Optional<String> powerLossFailure = kind.findPowerLossFailure(experiment);
+        if (powerLossFailure.isPresent()) {
+            skipPowerLoss(experiment, powerLossFailure.get());
+        } else if (kind.canShiftClocks() && experiment.hasClockJump()) {
             runFinalExperiment(experiment);
         } else {
             restartStaleHosts(/* includesFirstIncarnations= */ job.required() && hasMissedMessage(experiment));
@@ -283,7 +265,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         }
         restartStaleHosts(/* includesFirstIncarnations= */ false);
         explorer.runExperiment(experiment);
-        cell.finishWorkflows();
+        cleaner.finishWorkflows();
         isClean = false;
     }
 
@@ -337,11 +319,11 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     private void cleanCell() {
-        cell.finishWorkflows();
+        cleaner.finishWorkflows();
         boolean hasCompleted = explorer.checkClean();
-        cell.finishWorkflows();
-        isClean = hasCompleted && !cell.isRestartBlocked();
-        isSpent = isSpent || (hasCompleted && cell.detectFailover());
+        cleaner.finishWorkflows();
+        isClean = hasCompleted && !cleaner.isRestartBlocked();
+        isSpent = isSpent || (hasCompleted && cleaner.detectFailover());
         // They follow the first job, since the explorer takes all traffic before it for that of an idle engine.
         if (isClean && !hasRunControls) {
             runControls();
@@ -350,7 +332,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     private void runControls() {
         hasRunControls = true;
-        cell.runControls();
+        cleaner.runControls();
     }
 
     private <T> T callInCell(T resultIfStopped, Supplier<T> call) {
