@@ -30,8 +30,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +45,7 @@ class RollbackDetectorTest extends RegistryFixture {
     private RunStore runs;
     private RollbackDetector detector;
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.NEVER)
     Path directory;
 
     @BeforeEach
@@ -52,6 +54,17 @@ class RollbackDetectorTest extends RegistryFixture {
         startRegistry(directory.resolve("original"));
         startEpoch(nodes);
         startRun("run");
+    }
+
+    /** A node may still be storing a periodic copy after its server has closed, which fails a single attempt to delete its directory. */
+    @AfterEach
+    @Override
+    protected void closeResources() throws Exception {
+        super.closeResources();
+        await().atMost(Duration.ofMinutes(1))
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptions()
+                .untilAsserted(() -> PathUtils.deleteDirectory(directory));
     }
 
     @Test
