@@ -8,8 +8,7 @@ import dev.effectcert.transport.Network;
 import java.util.concurrent.CompletableFuture;
 
 /** A cell's view of the gateway, whose sockets, order of records and seal all deployments share. */
-record CellGateway(
-        Tenant tenant, Gateway parent, SenderCredentials credentials, Sequencer sequencer, GatewayLoops loops)
+record CellGateway(Tenant tenant, Gateway parent, SenderCredentials credentials, GatewayLoops loops)
         implements DeploymentGateway, Recorder {
     @Override
     public String getUrl() {

@@ -158,7 +158,7 @@ public final class HttpGateway implements Gateway {
         sequencer.setCellListener(cell, listener);
         Tenant tenant = new Tenant(cell, new GatewayHooks() {});
         tenants.add(tenant);
-        return new CellGateway(tenant, this, credentials, sequencer, loops);
+        return new CellGateway(tenant, this, credentials, loops);
     }
 
     @Override

@@ -112,10 +112,10 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         resetExitCounts();
         if (job.traced()) {
             Optional<Trace> trace = callInCell(Optional.empty(), () -> traceExperiment(job.experiment()));
-            return new JobResult(job, trace.isPresent() ? Status.LANDED : Status.UNFINISHED, trace.orElse(null));
+            return new JobResult(trace.isPresent() ? Status.LANDED : Status.UNFINISHED, trace.orElse(null));
         }
         Status status = callInCell(Status.UNFINISHED, () -> runExperiment(job));
-        return new JobResult(job, status, null);
+        return new JobResult(status, null);
     }
 
     @Override
@@ -126,7 +126,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             cleanCell();
             return listAttempts().getLast().status();
         });
-        return new JobResult(job, status, null);
+        return new JobResult(status, null);
     }
 
     @Override

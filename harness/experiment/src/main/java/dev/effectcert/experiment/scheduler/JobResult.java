@@ -9,4 +9,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status of the attempt; for a trace, {@code LANDED} exactly if there is a {@code trace}
  */
-public record JobResult(Job job, Status status, @Nullable Trace trace) {}
+public record JobResult(Status status, @Nullable Trace trace) {}

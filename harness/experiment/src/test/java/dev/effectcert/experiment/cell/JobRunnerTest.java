@@ -84,15 +84,14 @@ class JobRunnerTest {
                     outcome -> new Outcome(outcome.experiment(), outcome.status(), true, outcome.isBatched()));
             outcomes.add(new Outcome(job.experiment(), status, false));
             boolean hasTrace = job.traced() && status == Status.LANDED;
-            return new JobResult(
-                    job, status, hasTrace ? new Trace(job.experiment(), List.of(GATE), true, false) : null);
+            return new JobResult(status, hasTrace ? new Trace(job.experiment(), List.of(GATE), true, false) : null);
         }
 
         @Override
         public JobResult restageJob(Job job) {
             restaged.add(job.experiment());
             outcomes.add(new Outcome(job.experiment(), status, false));
-            return new JobResult(job, status, null);
+            return new JobResult(status, null);
         }
 
         @Override

@@ -13,9 +13,4 @@ public enum Protocol {
     WEBSOCKET,
     /** Any other protocol, TLS included. A message is a line of JSON, or else one read. */
     UNKNOWN;
-
-    /** Returns whether the protocol itself matches replies to requests. Otherwise only their order suggests it. */
-    public boolean isFramed() {
-        return this != WEBSOCKET && this != UNKNOWN;
-    }
 }

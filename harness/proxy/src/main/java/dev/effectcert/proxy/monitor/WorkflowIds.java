@@ -5,9 +5,6 @@ public final class WorkflowIds {
     static final String PREFIX = "workflow-";
     static final int DIGIT_COUNT = 10;
 
-    /** The id of no workflow. Its index exceeds an int, so a {@link LinkMonitor} ignores it. */
-    public static final String UNUSED_ID = PREFIX + "9".repeat(DIGIT_COUNT);
-
     private WorkflowIds() {}
 
     /** Ids have a fixed width, so that none is a prefix of another. */

@@ -30,7 +30,6 @@ import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -134,15 +133,6 @@ public final class HostClient implements AutoCloseable {
         return new WorkflowStatus(
                 status.path("completed").booleanValue(),
                 abandoned.valueStream().map(JsonNode::intValue).distinct().toList());
-    }
-
-    /** Returns the HTTP status of a status request, or empty if there is no response within {@code responseTimeout}. */
-    public OptionalInt requestStatusCode(String workflowId, Duration responseTimeout) {
-        Future<Response> result =
-                awaitResponse(client, HttpMethod.GET, Routes.WORKFLOWS + "/" + workflowId, null, responseTimeout);
-        return result.failed()
-                ? OptionalInt.empty()
-                : OptionalInt.of(result.result().status());
     }
 
     public Health checkHealth() {

@@ -105,10 +105,6 @@ public final class RunDirectory implements AutoCloseable {
         PathUtils.deleteDirectory(root);
     }
 
-    public long measureFreeBytes() {
-        return root.toFile().getUsableSpace();
-    }
-
     ProcessClocks openClocks(Path library, boolean shiftsMonotonic) {
         return new ProcessClocks(library, createClockDirectory(), root, shiftsMonotonic);
     }

@@ -13,8 +13,6 @@ import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.SocketException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashMap;
@@ -87,32 +85,6 @@ public final class Service extends Supervisor {
     /** Returns the name of the service or, if it has several addresses, of this member. */
     public String getName() {
         return name;
-    }
-
-    /**
-     * Sends end of file on a new connection, and returns whether the service greets or closes it within {@code timeout}.
-     * The kernel accepts a connection for a process that hangs, but does neither.
-     */
-    public boolean answersEmptyConnection(Duration timeout) {
-        int timeoutMs = Math.toIntExact(timeout.toMillis());
-        try (SocketChannel channel = getNetwork().openSocket()) {
-            Socket socket = channel.socket();
-            socket.connect(getAddresses().getFirst(), timeoutMs);
-            socket.setSoTimeout(timeoutMs);
-            try {
-                socket.shutdownOutput();
-                var _ = socket.getInputStream().read();
-            } catch (SocketException _) {
-                // Some servers close with a reset.
-            }
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    public boolean hasStoppedProcess() {
-        return getIncarnation().getProcess().hasStoppedMember();
     }
 
     @Override

@@ -152,13 +152,6 @@ public final class ProcessGroup implements AutoCloseable {
         }
     }
 
-    /** Sends SIGTERM to every member at once, and SIGKILL after {@code gracePeriod}. Returns whether the exit was confirmed. */
-    public boolean stop(Duration gracePeriod) {
-        // A stopped process handles SIGTERM only once it continues.
-        signalMembers(Signal.TERM, Signal.CONT);
-        return awaitExit(gracePeriod) || kill();
-    }
-
     @Override
     public void close() {
         if (!kill()) {

@@ -77,20 +77,6 @@ class SupervisorTest {
     }
 
     @Test
-    void shouldTellAPausedServiceFromAnIdleOne() {
-        createService(
-                "perl -MIO::Socket -e '$s = IO::Socket::INET->new(LocalAddr => q(127.0.0.1:${EFFECTCERT_PORT}), Listen => 9);"
-                        + " while ($c = $s->accept) { <$c>; close $c }'",
-                List.of(),
-                30);
-        service.ensureRunning();
-
-        assertThat(service.answersEmptyConnection(Duration.ofSeconds(30))).isTrue();
-        assertThat(service.getIncarnation().pauseProcess()).isTrue();
-        assertThat(service.answersEmptyConnection(Duration.ofMillis(100))).isFalse();
-    }
-
-    @Test
     void shouldRetryAFailedStartOnlyOnceItsDependencyIsReady() {
         // The outage outlasts the delay before the client's second attempt.
         createService("sleep 2; touch ready; sleep 60", List.of("test", "-e", "ready"), 30);

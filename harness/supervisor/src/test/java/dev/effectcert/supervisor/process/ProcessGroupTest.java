@@ -130,25 +130,6 @@ class ProcessGroupTest {
         }
     }
 
-    @Test
-    void shouldStopAPausedGroupGracefully() throws IOException {
-        ProcessGroup group = startScript(directory, "trap 'exit 5' TERM\n" + TREE_SCRIPT);
-        awaitPids(directory);
-        group.pause();
-
-        assertThat(group.stop(Duration.ofSeconds(30))).isTrue();
-        assertThat(group.onExit()).isCompletedWithValue(5);
-    }
-
-    @Test
-    void shouldKillAGroupThatIgnoresSigterm() throws IOException {
-        ProcessGroup group = startScript(directory, "trap '' TERM\n" + TREE_SCRIPT);
-        awaitPids(directory);
-
-        assertThat(group.stop(Duration.ofMillis(50))).isTrue();
-        assertThat(group.onExit()).isCompletedWithValue(137);
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"TERM", "KILL"})
     void shouldLeaveNoNestedProcessWhenTheOwnerIsSignalled(Signal signal) throws IOException {
