@@ -61,9 +61,9 @@ final class CellWork implements TaskWork {
         usage.setState(CellCapacity.State.WORKING);
         JobRunner.JobReport report = runner.runBatch(item.listJobs());
         usage.setState(CellCapacity.State.IDLE);
-        // A special cell may be spent by design, as after a jump of its clocks.
+        // A special cell may be retired by design, as after a jump of its clocks.
         if (!isSpecial) {
-            losses.countJob(!cell.isReusable() && !cell.isSpent());
+            losses.countJob(!cell.isReusable() && !cell.isRetired());
         }
         Optional<String> abandonCause = losses.findAbandonCause();
         // The judge would otherwise take the missing experiments for an omission of the harness.

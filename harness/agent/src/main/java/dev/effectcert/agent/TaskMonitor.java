@@ -37,7 +37,7 @@ final class TaskMonitor {
     private final Consumer<String> failureHandler;
     private final Runnable deadlineHandler;
     private final Duration criticalOutage;
-    private final Duration harmlessOutage;
+    private final Duration toleratedOutage;
     /** Null before the quiet window. */
     private volatile @Nullable DrainTimer drainTimer;
 
@@ -61,7 +61,7 @@ final class TaskMonitor {
         Profile.Windows windows = plan.getProfile().windows();
         criticalOutage = Collections.max(List.of(windows.barrierTimeout(), MIN_CRITICAL_OUTAGE));
         // A canary comes every so often, so a delay of less than canaryLapse can already make it lapse.
-        harmlessOutage = windows.canaryLapse().dividedBy(2);
+        toleratedOutage = windows.canaryLapse().dividedBy(2);
     }
 
     void startDrainDeadline() {
@@ -83,7 +83,7 @@ final class TaskMonitor {
         }
         boolean isLabRunning = !hasLapsed
                 && Collections.max(List.of(sample.interval(), sample.storageDelay()))
-                                .compareTo(harmlessOutage)
+                                .compareTo(toleratedOutage)
                         <= 0;
         if (timer != null && isLabRunning && timer.advanceTime(sample.interval(), sample.accruedQuiet())) {
             passDeadline(isQuietDisturbed || sample.isQuietDelayed());
@@ -92,7 +92,7 @@ final class TaskMonitor {
 
     /** An outage of {@code barrierTimeout} expires the harness's own waits in an experiment, which would block the run. */
     void noteOutage(Duration duration, String problem) {
-        if (drainTimer != null && duration.compareTo(harmlessOutage) > 0) {
+        if (drainTimer != null && duration.compareTo(toleratedOutage) > 0) {
             isQuietDisturbed = true;
         }
         if (duration.compareTo(criticalOutage) >= 0 && isTimeCritical.getAsBoolean()) {

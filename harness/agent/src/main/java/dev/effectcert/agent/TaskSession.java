@@ -254,7 +254,8 @@ final class TaskSession implements AutoCloseable {
         Failure reported = gateway.findHarnessFailure()
                 .map(problem -> new Failure(Failure.Kind.HARNESS, problem))
                 .orElse(cause);
-        // Closed streams let the judge blame the engine. After a failure of the harness, the task is lost.
+        // Closed streams let the judge attribute a failure to the engine. After a failure of the harness, the task is
+        // lost.
         CompletableFuture<?> storage =
                 reported.kind() == Failure.Kind.HARNESS ? gateway.getRecorder().flushRecords() : gateway.forceSeal();
         var _ = storage.orTimeout(STORAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

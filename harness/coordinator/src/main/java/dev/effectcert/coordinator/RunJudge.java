@@ -67,7 +67,7 @@ public final class RunJudge implements AutoCloseable {
     private Future<?> lastPrefetch = CompletableFuture.completedFuture(null);
     private volatile long nextPrefetchNs = System.nanoTime();
     private volatile boolean hasProvisionalJudge = true;
-    private volatile boolean isHopeless;
+    private volatile boolean hasEngineFailed;
 
     public RunJudge(
             WitnessClient witness, RunDescription run, Plan plan, Path outputDirectory, Duration outageTimeout) {
@@ -115,7 +115,7 @@ public final class RunJudge implements AutoCloseable {
         }
         judged.findViolation().ifPresent(this::noteViolation);
         if (judged.hasEngineFailed()) {
-            isHopeless = true;
+            hasEngineFailed = true;
         }
         // The judgments of many unfinished runs must leave room for the next. One that is not kept is repeated.
         if (HeapLimitedEvidence.hasSpareHeap()) {
@@ -163,8 +163,8 @@ public final class RunJudge implements AutoCloseable {
     }
 
     /** Returns whether a judged task shows that the engine does not start or has exceeded a limit. */
-    public boolean isHopeless() {
-        return isHopeless;
+    public boolean hasEngineFailed() {
+        return hasEngineFailed;
     }
 
     /** No prefetch writes a file after this returns. */

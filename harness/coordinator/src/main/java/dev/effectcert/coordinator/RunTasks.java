@@ -135,7 +135,7 @@ final class RunTasks {
     private void steerRun(ScheduledRun run, IdleTimer idleTimer, Optional<String> witnessProblem) {
         if (!run.isAborted() && isCancelled()) {
             coordinator.updateRun(runId, current -> current.withAbort(CANCELLATION));
-        } else if (!run.skipsWork() && (isSkipRequested || judge.isHopeless())) {
+        } else if (!run.skipsWork() && (isSkipRequested || judge.hasEngineFailed())) {
             coordinator.updateRun(runId, ScheduledRun::withSkippedWork);
         } else if (!files.isInLab()) {
             idleTimer

@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Derives from a run's plan what the scheduler needs. */
 final class ScheduledRuns {
-    // Agents give up on an engine after a few progress timeouts, so this many without a change mean a hung agent.
+    // Agents stop waiting for an engine after a few progress timeouts, so this many without a change mean a hung agent.
     private static final int PROGRESS_TIMEOUTS_PER_STALL = 10;
 
     private ScheduledRuns() {}

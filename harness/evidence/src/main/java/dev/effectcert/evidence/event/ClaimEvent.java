@@ -19,7 +19,7 @@ public sealed interface ClaimEvent extends Event {
     /**
      * Recorded before the parked {@code dispatches}, whose connections are still open, are answered.
      *
-     * @param timedOut whether the barrier gave up waiting for the other executors
+     * @param timedOut whether the barrier timed out waiting for the other executors
      */
     record BarrierReleased(int step, int race, List<Integer> dispatches, boolean timedOut) implements ClaimEvent {}
 

@@ -4,7 +4,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import java.util.Objects;
 
-/** Follows the retries of the attempt at a point, until its sender gives up. */
+/** Follows the retries of the attempt at a point, until its sender stops retrying. */
 final class RetrySeries {
     private final ActionContext context;
     private final Stopwatch silence;

@@ -56,7 +56,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
     private boolean hasRunControls;
     private volatile boolean isClean = true;
-    private volatile boolean isSpent;
+    private volatile boolean isRetired;
 
     private SupervisedCell(
             RunContext context, SharedObservations observations, Function<TaskScope, ProcessCell> cellFactory) {
@@ -245,7 +245,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         }
         // A stall is recorded when it ends, so the status is derived last.
         Status status = listAttempts().getLast().status();
-        isSpent = isSpent || (status == Status.LANDED && SurvivedFaults.endsCell(experiment));
+        isRetired = isRetired || (status == Status.LANDED && SurvivedFaults.endsCell(experiment));
         return status;
     }
 
@@ -275,7 +275,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     @Override
     public boolean isReusable() {
-        return canRestage() && !isSpent;
+        return canRestage() && !isRetired;
     }
 
     @Override
@@ -287,8 +287,8 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
      * Returns whether the cell takes no further job by design: after a failover, which may be irreversible, or after a fault of a member
      * that its hosts must survive.
      */
-    public boolean isSpent() {
-        return isSpent;
+    public boolean isRetired() {
+        return isRetired;
     }
 
     public boolean isStopped() {
@@ -323,7 +323,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         boolean hasCompleted = explorer.checkClean();
         cleaner.finishWorkflows();
         isClean = hasCompleted && !cleaner.isRestartBlocked();
-        isSpent = isSpent || (hasCompleted && cleaner.detectFailover());
+        isRetired = isRetired || (hasCompleted && cleaner.detectFailover());
         // They follow the first job, since the explorer takes all traffic before it for that of an idle engine.
         if (isClean && !hasRunControls) {
             runControls();

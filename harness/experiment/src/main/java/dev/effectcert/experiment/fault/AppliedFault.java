@@ -75,7 +75,7 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
         return crash;
     }
 
-    /** A process that outlives its crash is a failure of the harness. A wait for its readiness would blame the engine. */
+    /** A process that outlives its crash is a failure of the harness. A wait for its readiness would attribute that to the engine. */
     private static AppliedFault crashProcess(Incarnation incarnation) {
         return new AppliedFault(incarnation.killProcess(), incarnation::ensureExited);
     }

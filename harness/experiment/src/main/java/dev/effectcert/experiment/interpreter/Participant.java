@@ -245,7 +245,7 @@ final class Participant {
     }
 
     /** Returns whether only its siblings have kept the workflow in a step for {@code leaseTime}, which settles the steps before. */
-    boolean hasOutwaitedLease(Duration leaseTime) {
+    boolean hasWaitedPastLease(Duration leaseTime) {
         return !hasLongApproach()
                 && !waitsBeforeSubmission()
                 && !approach.isSlow()

@@ -126,7 +126,7 @@ final class Rendezvous {
         }
         boolean isUrgent = findHoldTime().isPresent();
         if (isUrgent && pending.size() > arrivalCount) {
-            // The early ones would get the fault to themselves, so they are left to a later round.
+            // The early ones would be the only participants of the fault, so they are left to a later round.
             boolean isDue = hasUsedParkingTime(MINORITY_PERCENT);
             dropParticipants(participant -> isDue && participant.findHoldTime().isPresent());
             return isDue;
@@ -143,7 +143,7 @@ final class Rendezvous {
             startWave(laterWaves.next());
             return true;
         }
-        steerClaims();
+        directClaimsToOwner();
         return startsSubmissions;
     }
 
@@ -176,7 +176,7 @@ final class Rendezvous {
     }
 
     /** After an earlier fault, the engine alone chooses the successors. */
-    private void steerClaims() {
+    private void directClaimsToOwner() {
         boolean isMoving = isFirst && participants.stream().anyMatch(Participant::isMoving);
         if (isMoving && !wasMoving) {
             findOwner().ifPresent(this::holdRivals);

@@ -10,12 +10,12 @@ import java.util.stream.Collectors;
 
 /** Divides a batch into rounds. An experiment that does not land joins a later one, for as long as rounds make progress. Not thread-safe. */
 public final class RoundQueue {
-    private static final int MAX_POOR_ROUND_COUNT = 3;
+    private static final int MAX_UNPRODUCTIVE_ROUND_COUNT = 3;
 
     private final List<List<Experiment>> groups;
     private final int maxRoundSize;
     private List<Experiment> round = List.of();
-    private int poorRoundCount;
+    private int unproductiveRoundCount;
 
     /** Only experiments for which {@code classifier} returns equal values run together. */
     RoundQueue(List<Experiment> experiments, Function<Experiment, ?> classifier, int maxRoundSize) {
@@ -42,8 +42,8 @@ public final class RoundQueue {
     /** Must follow each round. One that noise has discarded says nothing about its experiments. */
     public void finishRound(Collection<Experiment> landed, boolean isDisturbed) {
         // A round costs more than an experiment alone.
-        poorRoundCount = landed.size() < 2 ? poorRoundCount + 1 : 0;
-        if ((!landed.isEmpty() || isDisturbed) && poorRoundCount < MAX_POOR_ROUND_COUNT) {
+        unproductiveRoundCount = landed.size() < 2 ? unproductiveRoundCount + 1 : 0;
+        if ((!landed.isEmpty() || isDisturbed) && unproductiveRoundCount < MAX_UNPRODUCTIVE_ROUND_COUNT) {
             round.stream().filter(experiment -> !landed.contains(experiment)).forEach(groups.getFirst()::add);
         }
     }

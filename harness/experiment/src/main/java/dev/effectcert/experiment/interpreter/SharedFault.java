@@ -30,7 +30,7 @@ record SharedFault(List<Participant> participants, ActionKind action, HoldTimes 
         dropParticipants(participant -> !participant.isParked()
                 || participant.hasPassedPoint()
                 || !participant.isUndisturbed(times.getSettleTime())
-                || participant.hasOutwaitedLease(times.getHeartbeatTime())
+                || participant.hasWaitedPastLease(times.getHeartbeatTime())
                 || participant.findHoldTime().orElse(Duration.ZERO).compareTo(times.getSettleTime()) > 0);
         if (hitsOneHost()) {
             Participants.findMostFrequent(participants.stream().map(SharedFault::getSender))

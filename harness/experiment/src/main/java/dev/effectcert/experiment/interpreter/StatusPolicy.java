@@ -19,7 +19,7 @@ final class StatusPolicy {
     private final WaitDriver waits;
     private final Guarantee guarantee;
     private final boolean isTraced;
-    /** A status request may itself recover a step that looks stuck. Beside a fault, its delay would be noise. */
+    /** A status request may itself recover a step that makes no progress. Beside a fault, its delay would be noise. */
     private final boolean pollsSlowStep;
 
     StatusPolicy(

@@ -23,13 +23,13 @@ public final class LeaderElection {
     private static final int POLLS_WITH_DISK_FAULT = 3 * POLLS_PER_TIMEOUT;
 
     /** No standby can take over before {@code expiryNs}. */
-    private record Tenure(ActiveLab lab, long expiryNs) {}
+    private record LeaderTerm(ActiveLab lab, long expiryNs) {}
 
     private final CoordinatorSetup setup;
     private final DiskMonitor disk;
     private final long timeoutNs;
     private final Duration pollInterval;
-    private volatile @Nullable Tenure tenure;
+    private volatile @Nullable LeaderTerm term;
     private volatile String holder = "";
     private volatile long lastContactNs;
 
@@ -46,10 +46,10 @@ public final class LeaderElection {
 
     /** Is empty unless the lease is certain to be held, so that a resumed predecessor serves no stale answer. */
     public Optional<ActiveLab> findActiveLab() {
-        return Optional.ofNullable(tenure)
+        return Optional.ofNullable(term)
                 .filter(current -> current.expiryNs() - System.nanoTime() > 0
                         && current.lab().isOpen())
-                .map(Tenure::lab);
+                .map(LeaderTerm::lab);
     }
 
     public boolean isRegistryReachable() {
@@ -128,11 +128,11 @@ public final class LeaderElection {
                     return;
                 }
                 renewalCount = lease.renewalCount();
-                tenure = new Tenure(lab, sentNs + timeoutNs);
+                term = new LeaderTerm(lab, sentNs + timeoutNs);
                 Thread.sleep(pollInterval);
             }
         } finally {
-            tenure = null;
+            term = null;
         }
     }
 

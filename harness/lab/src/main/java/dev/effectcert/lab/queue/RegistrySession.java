@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * One epoch's access to the lab's documents. No other epoch can write, so what this one has read and written is exact. A
- * write with an unknown outcome ends that, so it closes the session for good. Thread-safe.
+ * write with an unknown outcome ends that, so it closes the session permanently. Thread-safe.
  */
 public final class RegistrySession {
     private final RegistryClient registry;

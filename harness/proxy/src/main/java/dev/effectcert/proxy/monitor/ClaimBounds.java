@@ -18,9 +18,9 @@ final class ClaimBounds {
     private final Sender sender;
     private final Recorder recorder;
     private final long silenceNs;
-    private final IntObjectMap<Naming> namings = new IntObjectHashMap<>();
+    private final IntObjectMap<WorkflowIdPeriod> workflowIdPeriods = new IntObjectHashMap<>();
 
-    private static final class Naming {
+    private static final class WorkflowIdPeriod {
         long boundNs = Long.MAX_VALUE;
         long lastMessageNs;
         int recordCount;
@@ -37,14 +37,14 @@ final class ClaimBounds {
         if (workflow > Integer.MAX_VALUE) {
             return;
         }
-        Naming naming = namings.computeIfAbsent((int) workflow, _ -> new Naming());
+        WorkflowIdPeriod period = workflowIdPeriods.computeIfAbsent((int) workflow, _ -> new WorkflowIdPeriod());
         long nowNs = recorder.getTimeNs();
-        boolean endsSilence = boundNs - naming.lastMessageNs >= silenceNs && naming.recordCount <= MAX_SILENCES;
-        if (boundNs < naming.boundNs || endsSilence) {
-            naming.recordCount++;
+        boolean endsSilence = boundNs - period.lastMessageNs >= silenceNs && period.recordCount <= MAX_SILENCES;
+        if (boundNs < period.boundNs || endsSilence) {
+            period.recordCount++;
             recorder.recordEvent(new WorkflowNamed((int) workflow, sender, nowNs - boundNs));
         }
-        naming.boundNs = Math.min(naming.boundNs, boundNs);
-        naming.lastMessageNs = nowNs;
+        period.boundNs = Math.min(period.boundNs, boundNs);
+        period.lastMessageNs = nowNs;
     }
 }

@@ -119,7 +119,7 @@ final class ConnectionMonitor implements ConnectionObserver {
         EndClassifier classifier = new EndClassifier(
                 end,
                 findUnansweredState(),
-                /* isYoung= */ host.isRecent(openedNs),
+                /* isNewlyOpened= */ host.isRecent(openedNs),
                 /* isUnused= */ lastReplyNs == null || !hasIncomingData,
                 /* followsOnlyExchange= */ requestCount == 1
                         && hasSingleBurst

@@ -11,7 +11,7 @@ import dev.effectcert.proxy.framing.CloseNotice;
  * "Directly" means within the service delay threshold.
  *
  * @param unanswered {@code PENDING} or {@code UNKNOWN} if a framed or an unframed request has no reply
- * @param isYoung whether the end directly follows the opening
+ * @param isNewlyOpened whether the end directly follows the opening
  * @param isUnused whether no request has been answered
  * @param followsOnlyExchange whether the end directly follows the only request, or the start of its reply
  * @param followsTargetData whether the end directly follows data from the target
@@ -20,7 +20,7 @@ import dev.effectcert.proxy.framing.CloseNotice;
 record EndClassifier(
         ConnectionEnd end,
         RequestState unanswered,
-        boolean isYoung,
+        boolean isNewlyOpened,
         boolean isUnused,
         boolean followsOnlyExchange,
         boolean followsTargetData,
@@ -52,7 +52,7 @@ record EndClassifier(
             return unanswered;
         }
         // The handshakes of MongoDB and AMQP are no requests, and a full server may close before it reads one.
-        if (isYoung && isUnused && findInitiator() == Initiator.TARGET) {
+        if (isNewlyOpened && isUnused && findInitiator() == Initiator.TARGET) {
             return RequestState.PENDING;
         }
         return mayFollowError() && mayFollowReply ? RequestState.UNKNOWN : RequestState.IDLE;
@@ -64,10 +64,10 @@ record EndClassifier(
             return true;
         }
         // A host that opens a connection for each operation may begin each with a handshake, which cannot own a lease.
-        boolean endsOperation = followsOnlyExchange || (isYoung && !hasConnectionOwnership);
+        boolean endsOperation = followsOnlyExchange || (isNewlyOpened && !hasConnectionOwnership);
         return switch (findInitiator()) {
             case HARNESS -> false;
-            case HOST, ANNOUNCEMENT -> !hasConnectionOwnership || followsOnlyExchange || (isYoung && isUnused);
+            case HOST, ANNOUNCEMENT -> !hasConnectionOwnership || followsOnlyExchange || (isNewlyOpened && isUnused);
             case TARGET -> mayFollowError() && endsOperation && !isFailedExchange();
         };
     }

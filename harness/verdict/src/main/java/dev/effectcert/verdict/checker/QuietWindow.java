@@ -79,7 +79,7 @@ record QuietWindow(RunHistory history, Closing closing) {
         return history.streams().getLastRequestNs(agent) < overdue.minNs()
                 && !closing.wasActive(deadline)
                 && findUnreadyHost(agent, overdue).isEmpty()
-                && !hasHungAlone(
+                && !hasHostOnlyStall(
                         agent,
                         new TimeRange(
                                 deadline.timeNs()
@@ -113,7 +113,7 @@ record QuietWindow(RunHistory history, Closing closing) {
     }
 
     /** A stall of the agent makes every host look silent. */
-    private boolean hasHungAlone(int agent, TimeRange lastWindow) {
+    private boolean hasHostOnlyStall(int agent, TimeRange lastWindow) {
         List<TimeRange> labStalls = history.log().listEvents(AgentStalled.class, agent).stream()
                 .map(stall -> new TimeRange(stall.timeNs() - stall.event().durationNs(), stall.timeNs()))
                 .toList();

@@ -216,7 +216,8 @@ public final class JudgedCell {
         return Retention.classifyFinding(finding, () -> {
             int step = Objects.requireNonNull(finding.step());
             return !isLost()
-                    || new RecordedExcuses(cell, getAttempts(), activity).areComplete(step, findDeclarationNs(step));
+                    || new LossRecordValidator(cell, getAttempts(), activity)
+                            .areComplete(step, findDeclarationNs(step));
         });
     }
 

@@ -25,7 +25,7 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
         // A cell has neither, and gates its steps instead.
         boolean isCell = history.plan().getWorkflows().stream()
                 .allMatch(workflow -> workflow.purpose() == PlannedWorkflow.Purpose.SCENARIO);
-        Set<Boolean> namings = new HashSet<>();
+        Set<Boolean> isNamedBeforeStart = new HashSet<>();
         for (StepRecords step : steps) {
             PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
             if (isCell
@@ -33,7 +33,7 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
                     || workflow.purpose() == PlannedWorkflow.Purpose.RACE) {
                 step.getExecutions()
                         .forEach(execution ->
-                                namings.add(history.claimBounds().findBoundNs(workflow, execution.executor())
+                                isNamedBeforeStart.add(history.claimBounds().findBoundNs(workflow, execution.executor())
                                         <= execution.start().timeNs()));
             }
         }
@@ -44,7 +44,7 @@ public record EngineTraits(boolean hasOutbox, boolean relaysDeliveries, boolean 
                                 .flatMap(step -> step.getExecutions().stream())
                                 .anyMatch(execution -> isRelayed(execution) || isSentAfterRestart(execution)),
                 steps.stream().flatMap(step -> step.getExecutions().stream()).anyMatch(EngineTraits::isRelayed),
-                namings.equals(Set.of(true)),
+                isNamedBeforeStart.equals(Set.of(true)),
                 Math.min(
                         outboxDelayNs.orElse(0),
                         history.run().manifest().timings().redeliveryHorizon().toNanos()));

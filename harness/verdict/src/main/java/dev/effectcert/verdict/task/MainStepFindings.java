@@ -108,18 +108,19 @@ final class MainStepFindings implements CheckerSuite.StepListener {
 
     private boolean hasAllExcuses(StepRecords step, int agent) {
         long stallThresholdNs = history.plan().getStallThreshold().toNanos();
-        TimeRange sequel = new TimeRange(
+        TimeRange followingPeriod = new TimeRange(
                 findLatestTimeNs(step.getAttempts().stream(), agent),
                 getActivity(agent).completeUntilNs() - stallThresholdNs);
         // A disk stall gets its first record up to 1.5 stall thresholds after it began.
-        if (sequel.getLengthNs() < stallThresholdNs
+        if (followingPeriod.getLengthNs() < stallThresholdNs
                 || streamFaultPeriods(agent)
-                        .anyMatch(fault -> fault.minNs() <= sequel.minNs() && fault.maxNs() > sequel.maxNs())) {
+                        .anyMatch(fault ->
+                                fault.minNs() <= followingPeriod.minNs() && fault.maxNs() > followingPeriod.maxNs())) {
             return false;
         }
-        Set<Sender> executors = findPossibleExecutors(step, agent, sequel.minNs());
-        return executors.stream().allMatch(executor -> hasEndedStall(executor, sequel))
-                && !mayHaveLongPoll(step, executors, agent, sequel.minNs());
+        Set<Sender> executors = findPossibleExecutors(step, agent, followingPeriod.minNs());
+        return executors.stream().allMatch(executor -> hasEndedStall(executor, followingPeriod))
+                && !mayHaveLongPoll(step, executors, agent, followingPeriod.minNs());
     }
 
     /** Without a gate entry, any host can have produced the delivery that another sent from an outbox. */
@@ -136,10 +137,10 @@ final class MainStepFindings implements CheckerSuite.StepListener {
     }
 
     /** A stall is on record once its host has exited, or has sent anything. */
-    private boolean hasEndedStall(Sender executor, TimeRange sequel) {
-        return history.incarnations().getLifetime(executor).maxNs() <= sequel.maxNs()
+    private boolean hasEndedStall(Sender executor, TimeRange followingPeriod) {
+        return history.incarnations().getLifetime(executor).maxNs() <= followingPeriod.maxNs()
                 || history.streams()
-                                .listPeriodsWithoutAttempts(executor.host(), sequel)
+                                .listPeriodsWithoutAttempts(executor.host(), followingPeriod)
                                 .size()
                         > 1;
     }

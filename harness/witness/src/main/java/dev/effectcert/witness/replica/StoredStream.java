@@ -108,7 +108,7 @@ final class StoredStream {
         return commitBatches(List.of());
     }
 
-    /** Removes the stream from the change log for good, and completes once no commit is in progress. */
+    /** Removes the stream from the change log permanently, and completes once no commit is in progress. */
     CompletableFuture<Boolean> discardStream() {
         discarded = true;
         changes.removeEntry(changeSequence);

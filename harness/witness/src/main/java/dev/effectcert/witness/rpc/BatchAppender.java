@@ -5,6 +5,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** The one call that a writer makes to a replica. It has the semantics of every call of {@link ReplicaApi}. */
 public interface BatchAppender {
-    /** Completes once {@code batch} is fsynced, or refused for good. */
+    /** Completes once {@code batch} is fsynced, or permanently refused. */
     CompletableFuture<Vote> appendBatch(StreamKey key, Batch batch);
 }

@@ -26,7 +26,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Tells whether every excuse that a repeat in a cell of a lost task can have is on record. Most are recorded only when they end. */
-final class RecordedExcuses {
+final class LossRecordValidator {
     private final CellEvidence cell;
     private final Collection<ExperimentAttempt> attempts;
     private final long endNs;
@@ -34,7 +34,7 @@ final class RecordedExcuses {
     /** Those that the agent outlived, without a gap, by the time that its probes take to record a stall that has ended. */
     private final List<EvidenceRecord> records;
 
-    RecordedExcuses(CellEvidence cell, Collection<ExperimentAttempt> attempts, AgentActivity activity) {
+    LossRecordValidator(CellEvidence cell, Collection<ExperimentAttempt> attempts, AgentActivity activity) {
         this.cell = cell;
         this.attempts = attempts;
         endNs = activity.completeUntilNs() - cell.getPlan().getStallThreshold().toNanos();
