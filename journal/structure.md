@@ -48,7 +48,7 @@ Methods were moved with their bodies unchanged, and no lock or thread was added.
 
 ## Names
 
-`RecordedExcuses`, `hasHungAlone` and `namings` took the review's names, and eight other metaphors were replaced. `FaultLanded` stays, because an event's class name is its stored type. The review's other names were gone. The manual's own terms, such as "excuse" and "doubt", stay in the code, so that both agree.
+`RecordedExcuses`, `hasHungAlone` and `namings` took the review's names, and nine other metaphors were replaced. `FaultLanded` stays, because an event's class name is its stored type. The review's other names were gone. The manual's own terms, such as "excuse" and "doubt", stay in the code, so that both agree.
 
 ## Unused code
 
