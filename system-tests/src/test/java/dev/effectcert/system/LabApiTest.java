@@ -95,7 +95,7 @@ class LabApiTest {
         Build build = uploadManifest(client, MANIFEST);
         assertRefusal(
                 422,
-                "must be one of [certification, quick, thorough]",
+                "must be one of [certification, quick, pull-request, thorough]",
                 () -> client.submitRun(createRequest(build, "lab.yaml", "a")));
         LabFixture.waitUntil(
                 "healthy nodes", () -> client.getLab().nodes().stream().allMatch(NodeStatus::healthy));

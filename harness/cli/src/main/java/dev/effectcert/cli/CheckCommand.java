@@ -11,6 +11,7 @@ import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.archive.BuildScanner;
 import dev.effectcert.lab.archive.UploadPolicy;
 import dev.effectcert.lab.archive.ZipWriter;
+import dev.effectcert.plan.BudgetedSelection;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.InvalidInputException;
@@ -104,8 +105,10 @@ final class CheckCommand implements Callable<Integer> {
             }
         }
         if (!hasFailed) {
-            List<Profile> profiles =
-                    Profiles.BUILT_IN_NAMES.stream().map(Profiles::load).toList();
+            List<Profile> profiles = Profiles.BUILT_IN_NAMES.stream()
+                    .map(Profiles::load)
+                    .filter(profile -> BudgetedSelection.fitsBudget(profile, manifest))
+                    .toList();
             System.out.print("\n" + EstimateText.formatEstimates(manifest, profiles, coreCount));
         }
         System.out.println(

@@ -5,16 +5,20 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.effectcert.plan.BudgetedSelection;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.UpgradeExperiments;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.secret.SecretPatterns;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +103,11 @@ public record RunDescription(
         return upgradeFrom == null || replay != null
                 ? List.of()
                 : UpgradeExperiments.listExperiments(manifest, upgradeFrom.capabilities());
+    }
+
+    /** Returns the experiments that the profile's budget selects beside {@code scenarios}. Empty without a budget, and for a replay. */
+    public Optional<BudgetedSelection> selectWithinBudget(Collection<Scenario> scenarios) {
+        return replay == null ? BudgetedSelection.create(seed, profile, manifest, scenarios) : Optional.empty();
     }
 
     public RunDescription withReplay(@Nullable Experiment experiment) {

@@ -71,6 +71,9 @@ public final class Plan {
     public static Plan create(long seed, Profile profile, Manifest manifest) {
         Admission.checkManifest(profile, manifest);
         Schedule schedule = new ScheduleBuilder(seed, profile, manifest).buildSchedule();
+        EarlierFindings.checkProfile(profile, manifest);
+        BudgetedSelection.create(seed, profile, manifest, schedule.scenarios())
+                .ifPresent(BudgetedSelection::checkBudget);
         SortedSet<Integer> gatedSteps = schedule.collectAnchoredSteps();
         // A gate entry shows each racer that runs the body, even if their effects have equal ids.
         schedule.races().forEach(race -> gatedSteps.add(race.step()));

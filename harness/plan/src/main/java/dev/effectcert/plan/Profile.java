@@ -51,6 +51,11 @@ public record Profile(
         return Optional.ofNullable(experiments).filter(Experiments::enabled);
     }
 
+    /** Returns the budget of the experiments, if the profile runs any and has one. */
+    public Optional<Duration> findBudget() {
+        return findExperiments().map(Experiments::budget);
+    }
+
     public Profile withQuietFloor(Duration quietFloor) {
         Windows otherWindows = new Windows(
                 quietFloor,
@@ -133,18 +138,27 @@ public record Profile(
      * @param samplePercent the seeded share of the enumerated experiments that runs
      * @param filter if present, only the experiments whose description contains a match of this regular expression run
      * @param batchSize the most experiments that share their faults; null in the profile of a run from before version 0.5.0
+     * @param budget if present, only the experiments that fit a run of this duration on 4 cores are selected; see {@link BudgetedSelection}
+     * @param earlierFindings the experiments that the budget buys first, each as JSON; see {@link EarlierFindings}
      */
     public record Experiments(
             boolean enabled,
             int pairsPerFault,
             int samplePercent,
             @Nullable String filter,
-            @Nullable Integer batchSize) {
+            @Nullable Integer batchSize,
+            @Nullable Duration budget,
+            @Nullable List<String> earlierFindings) {
         public static final int MAX_BATCH_SIZE = 64;
 
         /** Creates settings under which every experiment runs alone. */
         public Experiments(boolean enabled, int pairsPerFault, int samplePercent, @Nullable String filter) {
-            this(enabled, pairsPerFault, samplePercent, filter, null);
+            this(enabled, pairsPerFault, samplePercent, filter, null, null, null);
+        }
+
+        /** Returns whether every enumerated experiment runs. */
+        public boolean selectsAll() {
+            return samplePercent == 100 && filter == null && budget == null;
         }
 
         public int resolveBatchSize() {

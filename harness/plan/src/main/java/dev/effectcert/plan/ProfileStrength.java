@@ -65,6 +65,7 @@ public final class ProfileStrength {
             profile -> profile.timingBounds().minimum(),
             profile -> profile.findExperiments().map(Profile.Experiments::samplePercent),
             profile -> profile.findExperiments().map(Profile.Experiments::filter),
+            Profile::findBudget,
             profile -> Optional.ofNullable(profile.faults().scenarioFilter()),
             // More skew leaves most hosts idle.
             profile -> profile.load().hotKeySkew(),

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the ranges of a profile's settings, and that its minimums can be reached. */
 final class ProfileValidator {
+    static final int MAX_PAIRS_PER_FAULT = 1000;
+
     private static final int MAX_HOSTS = 2000;
     private static final int MAX_WORKFLOWS = 2_000_000;
     private static final int MAX_STEPS = 50_000_000;
@@ -34,11 +36,12 @@ final class ProfileValidator {
         validateRaces(profile.races());
         validateFaults(profile.faults());
         profile.findExperiments().ifPresent(experiments -> {
-            checks.requireRange("experiments.pairsPerFault", experiments.pairsPerFault(), 0, 1000);
+            checks.requireRange("experiments.pairsPerFault", experiments.pairsPerFault(), 0, MAX_PAIRS_PER_FAULT);
             checks.requireRange("experiments.samplePercent", experiments.samplePercent(), 1, 100);
             checks.requireRange(
                     "experiments.batchSize", experiments.resolveBatchSize(), 1, Profile.Experiments.MAX_BATCH_SIZE);
             validateFilter("experiments.filter", experiments.filter());
+            validateBudget(experiments);
         });
         validateWindows(profile.windows());
         validateTimingBounds(profile.timingBounds());
@@ -82,6 +85,19 @@ final class ProfileValidator {
         checks.requireRange("faults.loadPartitions", faults.loadPartitions(), 0, MAX_COUNT);
         checks.requireRange("faults.minimumHits", faults.minimumHits(), 1, 2 * faults.stagedRounds());
         validateFilter("faults.scenarioFilter", faults.scenarioFilter());
+    }
+
+    private void validateBudget(Profile.Experiments experiments) {
+        Duration budget = experiments.budget();
+        if (budget == null) {
+            checks.require(experiments.earlierFindings() == null, EarlierFindings.FIELD, "needs experiments.budget");
+            return;
+        }
+        validateDuration("experiments.budget", budget, 1000);
+        checks.require(
+                experiments.filter() == null && experiments.samplePercent() == 100,
+                "experiments.budget",
+                "selects the experiments, so it excludes experiments.filter and a samplePercent below 100");
     }
 
     private void validateFilter(String field, @Nullable String filter) {

@@ -20,7 +20,8 @@ public final class Profiles {
     public static final String QUICK = "quick";
 
     public static final String THOROUGH = "thorough";
-    public static final List<String> BUILT_IN_NAMES = List.of(CERTIFICATION, QUICK, THOROUGH);
+    public static final String PULL_REQUEST = "pull-request";
+    public static final List<String> BUILT_IN_NAMES = List.of(CERTIFICATION, QUICK, PULL_REQUEST, THOROUGH);
 
     private Profiles() {}
 

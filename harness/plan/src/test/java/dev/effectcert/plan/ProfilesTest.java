@@ -42,7 +42,7 @@ class ProfilesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            extends: full                     | extends: must be one of [certification, quick, thorough], but is "full"
+            extends: full                     | extends: must be one of [certification, quick, pull-request, thorough], but is "full"
             host: 8                           | host: unknown key
             hosts: 1                          | hosts: must be from 2 to 2000, but is 1
             hosts: 8                          | hosts: is 8, but races.widths [2, 3, 4, 8, 16] needs 16
@@ -57,6 +57,9 @@ class ProfilesTest {
             races: {widths: {2: 0}}           | races.widths.2: must be from 1
             races: {minimumProven: 0}         | races.minimumProven: must be from 1
             races: {minimumProven: 999999}    | races.minimumProven: must be from 1
+            experiments: {budget: 0s}         | experiments.budget: must be from 1s
+            experiments: {budget: 5m, filter: a} | experiments.budget: selects the experiments, so it excludes
+            experiments: {earlierFindings: [a]} | experiments.earlierFindings: needs experiments.budget
             windows: {quietFloor: 300}        | windows.quietFloor: expected a duration
             windows: {quietFloor: PT-5S}      | windows.quietFloor: must be from 1s
             """)
@@ -71,7 +74,7 @@ class ProfilesTest {
         assertThatThrownBy(() -> Profiles.load("quik"))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessage(
-                        "quik: no such file or built-in profile; the built-in profiles are certification, quick, thorough");
+                        "quik: no such file or built-in profile; the built-in profiles are certification, quick, pull-request, thorough");
     }
 
     private Profile loadText(String yaml) throws IOException {

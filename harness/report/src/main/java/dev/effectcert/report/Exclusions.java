@@ -5,6 +5,7 @@ import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.ScenarioCatalog;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.report.text.BudgetText;
 import dev.effectcert.report.text.Formats;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Reason;
@@ -54,6 +55,9 @@ final class Exclusions {
                 .ifPresent(filter -> exclusions.add(
                         "Experiments that the profile's filter \"%s\" does not match.".formatted(filter)));
         Coverage.Experiments experiments = verdict.coverage().experiments();
+        if (experiments != null && experiments.budget() != null) {
+            exclusions.addAll(BudgetText.listExclusions(experiments.budget()));
+        }
         if (experiments != null && experiments.workflowHidden()) {
             exclusions.add(
                     "Messages that resemble idle traffic: no message showed the workflow's id, as under TLS, so the experiments may have missed some.");

@@ -24,7 +24,7 @@ import java.util.Map;
 /** The files of a run's output directory. */
 public final class RunOutput {
     static final String EVIDENCE_DIRECTORY = "evidence";
-    static final String VERDICT_FILE = "verdict.json";
+    public static final String VERDICT_FILE = "verdict.json";
     static final String JUNIT_FILE = "junit.xml";
     static final String REPORT_FILE = "report.html";
     static final String PUBLIC_KEY_FILE = "public-key.pem";

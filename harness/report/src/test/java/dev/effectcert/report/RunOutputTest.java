@@ -232,6 +232,7 @@ class RunOutputTest {
                                         new Coverage.ClockFault(ActionKind.JUMP_WALL_CLOCKS, 0, "the store is static")),
                                 null,
                                 null,
+                                null,
                                 null));
 
         RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);

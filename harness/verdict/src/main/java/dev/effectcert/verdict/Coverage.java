@@ -66,6 +66,7 @@ public record Coverage(
      * @param possibleFailovers the cells in which a further member served after a fault, or a link between members stayed closed; null if there is none
      * @param powerLoss null if the run planned none
      * @param landedInBatches the experiments that landed in a batch and never alone; null if there is none
+     * @param budget null if the profile has none
      */
     public record Experiments(
             int cells,
@@ -83,7 +84,26 @@ public record Coverage(
             List<ClockFault> clockFaults,
             @Nullable Integer possibleFailovers,
             @Nullable PowerLoss powerLoss,
-            @Nullable Integer landedInBatches) {}
+            @Nullable Integer landedInBatches,
+            @Nullable Budget budget) {}
+
+    /**
+     * What the profile's {@code experiments.budget} selected and left out. The scenarios always run, and are not counted.
+     *
+     * @param omitted the experiments that follow from the run's traces, and were not selected
+     * @param omittedTraces the workflows that were not traced, so that their experiments are not among {@code omitted}
+     * @param omittedActions the actions of {@code omitted} that no selected experiment and no scenario has
+     * @param earlierFindings the selected experiments that are those of an earlier run's findings
+     * @param earlierFindingsNotLanded the ids of those among them that did not land
+     */
+    public record Budget(
+            long seconds,
+            int selected,
+            int omitted,
+            int omittedTraces,
+            List<ActionKind> omittedActions,
+            int earlierFindings,
+            List<String> earlierFindingsNotLanded) {}
 
     /**
      * The experiments in which each crash was a loss of power.

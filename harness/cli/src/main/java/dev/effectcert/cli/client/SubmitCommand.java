@@ -13,6 +13,7 @@ import dev.effectcert.lab.archive.BuildArchive;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.YamlFiles;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
@@ -84,7 +85,7 @@ public final class SubmitCommand extends ClientCommand {
         if (upgradeFrom != null) {
             var _ = listBuild(upgradeFrom);
         }
-        Profile profile = Profiles.load(profileOption.getProfile());
+        Profile profile = profileOption.loadProfile(manifest);
         // Standard output stays a plain list of paths.
         System.err.print(EstimateText.formatEstimates(manifest, List.of(profile), ESTIMATED_CORE_COUNT)
                 + EstimateText.formatAdvice(manifest, profile, ESTIMATED_CORE_COUNT));
@@ -102,11 +103,7 @@ public final class SubmitCommand extends ClientCommand {
     @Override
     protected int callLab(LabClient client) throws IOException, InterruptedException {
         String profile = profileOption.getProfile();
-        // A local error is reported before the upload, and with the file's name.
-        Profiles.load(profile);
-        String profileYaml = Profiles.isBuiltIn(profile)
-                ? null
-                : YamlFiles.readTree(Path.of(profile)).toString();
+        String profileYaml = encodeProfile();
         Build build = uploadBuild(client, engine);
         String previousBuildId =
                 upgradeFrom == null ? null : uploadBuild(client, upgradeFrom).buildId();
@@ -122,6 +119,20 @@ public final class SubmitCommand extends ClientCommand {
                             idempotencyKey,
                             previousBuildId));
         }
+    }
+
+    /** Returns null for an unchanged built-in profile. A local error is reported before the upload, and with the file's name. */
+    private @Nullable String encodeProfile() throws IOException, InterruptedException {
+        String profile = profileOption.getProfile();
+        Profiles.load(profile);
+        if (profileOption.hasEarlierRun()) {
+            Manifest manifest = BuildArchive.readSubmission(
+                    EngineLocator.locateManifest(engine), contents -> Manifests.load(contents.manifestFile()));
+            return Json.MAPPER.writeValueAsString(profileOption.loadProfile(manifest));
+        }
+        return Profiles.isBuiltIn(profile)
+                ? null
+                : YamlFiles.readTree(Path.of(profile)).toString();
     }
 
     private static Build uploadBuild(LabClient client, String build) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import dev.effectcert.cli.common.OutputDirectories;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.report.text.BudgetText;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.report.text.VerdictText;
 import dev.effectcert.verdict.Coverage;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -119,6 +121,10 @@ public final class RunSummary {
             text.append(VerdictText.describeExperiments(verdict.coverage().experiments()))
                     .append('\n');
         }
+        Optional.ofNullable(verdict.coverage().experiments())
+                .map(Coverage.Experiments::budget)
+                .ifPresent(budget -> BudgetText.listExclusions(budget)
+                        .forEach(exclusion -> text.append("Not tested: " + exclusion + "\n")));
         Coverage.Tasks tasks = verdict.coverage().tasks();
         if (tasks != null && tasks.discarded() > 0) {
             text.append("%s of %s tasks gave no coverage, because they were lost, disturbed or stopped\n"

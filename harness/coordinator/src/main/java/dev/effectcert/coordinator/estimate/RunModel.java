@@ -9,6 +9,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profile;
+import dev.effectcert.plan.experiment.TypicalTraces;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.time.Duration;
 import java.util.HashMap;

@@ -4,10 +4,12 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
+import dev.effectcert.plan.BudgetedSelection;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.experiment.BatchKey;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.PlannedExperiments;
 import dev.effectcert.plan.experiment.PredictedTraces;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
@@ -16,6 +18,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -23,9 +26,19 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Says which jobs a run has. Every method is a pure function. */
-public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
+public final class ExperimentPlanner {
     // A record must fit a batch of the witness.
     private static final int EXPERIMENTS_PER_RECORD = 32;
+
+    private final RunDescription run;
+    private final List<Scenario> scenarios;
+    private final Optional<BudgetedSelection> selection;
+
+    public ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
+        this.run = run;
+        this.scenarios = scenarios;
+        selection = run.selectWithinBudget(scenarios);
+    }
 
     /** Lists the traces, and the experiments that need none. */
     public List<Job> listInitialJobs() {
@@ -34,27 +47,46 @@ public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
                     .map(experiment -> new Job(experiment, /* traced= */ false, experiment.equals(run.replay())))
                     .toList();
         }
-        boolean hasExperiments = run.profile().findExperiments().isPresent();
-        List<Experiment> bases = hasExperiments
-                ? Enumerator.listBases(run.manifest(), getSettings().pairsPerFault())
-                : List.of();
-        List<Experiment> untraced =
-                hasExperiments ? selectSample(Enumerator.listUntracedExperiments(run.manifest())) : List.of();
+        PlannedExperiments untraced = listUntracedExperiments();
         return Stream.concat(
-                        bases.stream().map(base -> new Job(base, /* traced= */ true, /* required= */ true)),
+                        listBases().stream().map(base -> new Job(base, /* traced= */ true, /* required= */ true)),
                         createJobs(
                                 Stream.of(
                                                 streamScenarios(true),
-                                                untraced.stream(),
+                                                untraced.required().stream(),
                                                 run.listUpgradeExperiments().stream())
                                         .flatMap(experiments -> experiments)
                                         .toList(),
-                                streamScenarios(false).toList()))
+                                Stream.concat(streamScenarios(false), untraced.optional().stream())
+                                        .toList()))
                 .toList();
     }
 
+    private List<Experiment> listBases() {
+        return selection
+                .map(BudgetedSelection::listBases)
+                .orElseGet(() -> run.profile()
+                        .findExperiments()
+                        .map(settings -> Enumerator.listBases(run.manifest(), settings.pairsPerFault()))
+                        .orElse(List.of()));
+    }
+
+    private PlannedExperiments listUntracedExperiments() {
+        return selection
+                .map(BudgetedSelection::getInitialExperiments)
+                .orElseGet(() -> new PlannedExperiments(
+                        run.profile().findExperiments().isPresent()
+                                ? selectSample(Enumerator.listUntracedExperiments(run.manifest()))
+                                : List.of(),
+                        List.of()));
+    }
+
     public List<Job> listFollowUps(Trace trace) {
-        return listFollowUps(trace, getSettings().pairsPerFault());
+        return selection
+                .map(budget -> budget.selectFollowUps(trace))
+                .map(followUps ->
+                        createJobs(followUps.required(), followUps.optional()).toList())
+                .orElseGet(() -> listFollowUps(trace, getSettings().pairsPerFault()));
     }
 
     private List<Job> listFollowUps(Trace trace, int pairsPerFault) {
@@ -87,6 +119,10 @@ public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
 
     /** Adds the follow-ups that every trace will have, which use the processors meanwhile. Those that share a fault await their siblings. */
     private List<Job> listEarlyJobs() {
+        if (selection.isPresent()) {
+            // Its initial experiments include the selected ones among these.
+            return listInitialJobs();
+        }
         Stream<Job> predictedJobs = run.profile().findExperiments().stream()
                 .flatMap(_ -> PredictedTraces.listTraces(run.manifest()).stream())
                 .flatMap(trace -> listFollowUps(trace, /* pairsPerFault= */ 0).stream())
@@ -103,7 +139,10 @@ public record ExperimentPlanner(RunDescription run, List<Scenario> scenarios) {
                         .findExperiments()
                         .map(Profile.Experiments::resolveBatchSize)
                         .orElse(1),
-                scenarios.stream().map(Scenario::experiment).collect(Collectors.toSet()));
+                Stream.concat(
+                                scenarios.stream().map(Scenario::experiment),
+                                selection.stream().flatMap(budget -> budget.getEarlierFindings().stream()))
+                        .collect(Collectors.toSet()));
     }
 
     /** Returns the records from which the judge sees that one of {@code jobs} is missing. */

@@ -3,9 +3,12 @@ package dev.effectcert.experiment.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.plan.BudgetedSelection;
+import dev.effectcert.plan.EarlierFindings;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.BatchKey;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
@@ -157,13 +160,38 @@ class ExperimentPlannerTest {
     @Test
     void shouldReplayABatchWholeAndRequireOnlyItsOwnExperiment() {
         List<Experiment> batch = Enumerator.listUntracedExperiments(MANIFEST).subList(0, 3);
-        RunDescription run = createPlanner(THOROUGH, null).run().withReplay(batch.get(1), batch);
+        RunDescription run = createRun(THOROUGH).withReplay(batch.get(1), batch);
 
         assertThat(new ExperimentPlanner(run, List.of()).planInitialBatches())
                 .containsExactly(List.of(
                         new Job(batch.get(0), false, false),
                         new Job(batch.get(1), false, true),
                         new Job(batch.get(2), false, false)));
+    }
+
+    @Test
+    void shouldQueueEachExperimentOfABudgetOnceAndRunAnEarlierFindingAlone() {
+        Experiment finding = Enumerator.listUntracedExperiments(MANIFEST).stream()
+                .filter(experiment -> BatchKey.findKey(experiment).isPresent())
+                .toList()
+                .getLast();
+        Profile profile = EarlierFindings.replaceExperiments(Profiles.load(Profiles.PULL_REQUEST), List.of(finding));
+        BudgetedSelection selection =
+                createRun(profile).selectWithinBudget(SCENARIOS).orElseThrow();
+        Stream<Experiment> followUps = selection.listBases().stream()
+                .flatMap(base -> selection.selectFollowUps(new Trace(base, POINTS, true, false)).listAll().stream());
+
+        List<List<Job>> batches = listAllBatches(createPlanner(profile, null));
+
+        assertThat(batches).contains(List.of(new Job(finding, false, true))).anyMatch(batch -> batch.size() > 1);
+        assertThat(batches.stream().flatMap(List::stream).filter(job -> !job.traced()))
+                .extracting(Job::experiment)
+                .containsExactlyInAnyOrderElementsOf(Stream.of(
+                                SCENARIOS.stream().map(Scenario::experiment),
+                                selection.getInitialExperiments().listAll().stream(),
+                                followUps)
+                        .flatMap(experiments -> experiments)
+                        .toList());
     }
 
     private static ActionKind getLastAction(Job job) {
@@ -180,10 +208,12 @@ class ExperimentPlannerTest {
                 .toList();
     }
 
+    private static RunDescription createRun(Profile profile) {
+        return new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 1, 1, 1);
+    }
+
     private static ExperimentPlanner createPlanner(Profile profile, @Nullable Experiment replay) {
-        return new ExperimentPlanner(
-                new RunDescription("run", "test", "sha256:0", 1, MANIFEST, profile, 1, 1, 1).withReplay(replay),
-                SCENARIOS);
+        return new ExperimentPlanner(createRun(profile).withReplay(replay), SCENARIOS);
     }
 
     private static List<Job> listAllJobs(ExperimentPlanner planner) {

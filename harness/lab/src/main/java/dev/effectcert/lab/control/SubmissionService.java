@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates run requests and queues them. Thread-safe. */
 public final class SubmissionService {
     private static final int MAX_KEY_LENGTH = 128;
-    private static final int MAX_PROFILE_LENGTH = 16 << 10;
+    private static final int MAX_PROFILE_LENGTH = 64 << 10;
 
     private final LabContext lab;
     private final FieldChecks checks = new FieldChecks("request");

@@ -19,7 +19,7 @@ final class CapabilityRows {
 
     static void finishRows(Profile profile, JudgedCells cells, ResultTable results) {
         boolean selectsAll = profile.findExperiments()
-                .filter(settings -> settings.samplePercent() == 100 && settings.filter() == null)
+                .filter(Profile.Experiments::selectsAll)
                 .isPresent();
         for (Requirement requirement : REQUIREMENTS) {
             Predicate<ExperimentResult> usesCapability = result -> result.experiment()

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.ProfileStrength;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
@@ -46,6 +47,7 @@ final class CoverageChecker {
     private final int cellCount;
     private final Map<Class<?>, List<TaskEvent<Event>>> eventsByType;
     private final Optional<CellFailure> stop;
+    private final Optional<BudgetCoverage> budget;
 
     /** Record ids are unique only within a task. */
     private record TaskEvent<E extends Event>(@Nullable Integer task, RecordId id, E event) {
@@ -67,6 +69,12 @@ final class CoverageChecker {
                         cells.counted().stream(), cells.discarded().stream().filter(cell -> !cell.isLost())))
                 .flatMap(record -> findCellFailure(record).stream())
                 .findFirst();
+        budget = BudgetCoverage.create(
+                run,
+                scenarios.values(),
+                listEvents(WorkflowTraced.class).stream()
+                        .map(record -> record.event().trace())
+                        .toList());
     }
 
     private static Stream<TaskEvent<Event>> streamEvents(Stream<JudgedCell> cells) {
@@ -85,6 +93,7 @@ final class CoverageChecker {
                     .forEach(experiment ->
                             planned.merge(experiment, record.event().required(), Boolean::logicalOr));
         }
+        budget.ifPresent(coverage -> coverage.addSelectedExperiments(planned));
         scenarios
                 .values()
                 .forEach(scenario -> planned.merge(scenario.experiment(), scenario.required(), Boolean::logicalOr));
@@ -153,7 +162,7 @@ final class CoverageChecker {
     private Optional<Finding> checkPoints(Collection<ExperimentResult> results) {
         if (run.profile()
                 .findExperiments()
-                .filter(settings -> settings.filter() == null && settings.samplePercent() == 100)
+                .filter(Profile.Experiments::selectsAll)
                 .isEmpty()) {
             return Optional.empty();
         }
@@ -180,8 +189,9 @@ final class CoverageChecker {
             findings.accept(describeOmission("No trace was planned."));
         }
         Set<Experiment> tracedBases = listTracedBases();
-        plans.stream()
-                .flatMap(plan -> plan.event().bases().stream())
+        Stream.concat(
+                        plans.stream().flatMap(plan -> plan.event().bases().stream()),
+                        budget.stream().flatMap(coverage -> coverage.listBases().stream()))
                 .distinct()
                 .filter(base -> !tracedBases.contains(base))
                 .forEach(base -> checkMissingTrace(base, results).ifPresent(findings));
@@ -299,7 +309,8 @@ final class CoverageChecker {
                         ? listEvents(FailoverSuspected.class).size()
                         : null,
                 PowerLossCoverage.countExperiments(results),
-                batchedCount == 0 ? null : batchedCount);
+                batchedCount == 0 ? null : batchedCount,
+                budget.map(coverage -> coverage.describeBudget(results)).orElse(null));
     }
 
     private <E extends Event> List<TaskEvent<E>> listEvents(Class<E> type) {

@@ -1,24 +1,18 @@
-package dev.effectcert.coordinator.estimate;
+package dev.effectcert.plan.experiment;
 
-import dev.effectcert.plan.experiment.ActionKind;
-import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.plan.experiment.Injection;
-import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Point.Kind;
-import dev.effectcert.plan.experiment.Trace;
-import dev.effectcert.plan.experiment.WaitKind;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Stands in for a trace that has not ended. Its experiments are counted, and never run. */
-final class TypicalTraces {
+/** Stands in for a trace that has not ended. Its experiments are counted, and never run. It also divides a budget, so a change here changes the rules. */
+public final class TypicalTraces {
     /** The requests that an engine sends about a workflow between two of its effects. */
     private static final int REQUESTS_PER_STEP = 4;
 
     private TypicalTraces() {}
 
-    static Trace createTrace(Experiment base) {
+    public static Trace createTrace(Experiment base) {
         return new Trace(base, streamPoints(base).toList(), /* workflowVisible= */ true, /* dispatchDiffers= */ false);
     }
 
