@@ -15,11 +15,16 @@ import static dev.effectcert.verdict.Requirement.PARTITION_RECOVERY;
 import static dev.effectcert.verdict.Requirement.PAUSE_RECOVERY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
+import dev.effectcert.evidence.event.FaultEvent.FaultSkipped;
+import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import java.util.List;
@@ -116,6 +121,32 @@ class RecoveryTest {
         history.replaceEvents(FaultLanded.class, landed -> new FaultLanded(landed.fault(), false));
         assertThat(history.judgeRun().coverage().faults())
                 .contains(new Coverage.FaultCounts(LOST_REPLY, 14, 1, hitCount));
+    }
+
+    @Test
+    void shouldNotBlameTheEngineForAPauseOfTheLoadThatNeededNoTakeover() {
+        ObjectNode fields = Json.MAPPER.valueToTree(History.create().run);
+        fields.withObject("/profile/faults").put("loadPauses", 8);
+        History history = new History(Json.MAPPER.convertValue(fields, RunDescription.class));
+        Fault pause = history.plan.getFaults().stream()
+                .filter(planned -> planned.kind() == PAUSE && planned.holdMs() > 0 && planned.group() == 0)
+                .filter(planned ->
+                        planned.anchor() == Fault.Anchor.EFFECT_STORED || planned.anchor() == Fault.Anchor.AFTER_CLAIM)
+                .findFirst()
+                .orElseThrow();
+        history.plan.getFaults().stream()
+                .filter(planned -> planned.holdMs() > 0)
+                .forEach(planned -> history.addEvents(
+                        History.SETUP_MS,
+                        planned.group(),
+                        new FaultSkipped(planned.id(), SkipReason.ANCHOR_NOT_REACHED)));
+        history.replaceEvents(FaultLanded.class, landed -> new FaultLanded(landed.fault(), false));
+
+        new StepScript(history, pause.step())
+                .holdAtGate(A, "first", 5, 5)
+                .sendEffect(A, "first", 10)
+                .injectFault(pause::equals, List.of(A), 20, 200)
+                .assertReasons(PAUSE_RECOVERY, TOO_FEW_FAULT_HITS);
     }
 
     @Test

@@ -119,6 +119,10 @@ final class FaultCounter {
                 });
     }
 
+    boolean hasScenarioFilter() {
+        return history.run().profile().faults().scenarioFilter() != null;
+    }
+
     List<Hit> listHits(Fault.Kind kind) {
         return hits.stream().filter(hit -> hit.fault().kind() == kind).toList();
     }

@@ -16,14 +16,20 @@ record RecoveryChecker(Fault.Kind kind, int minimumHits, FaultCounter faults) im
         if (counts.hits() >= minimumHits) {
             return;
         }
-        List<FaultCounter.Hit> hits = faults.listHits(kind);
+        // A fault of the load may end before any lease does, so a correct engine need not recover from it.
+        List<FaultCounter.Hit> hits = faults.listHits(kind).stream()
+                .filter(hit -> hit.recovered() || hit.fault().holdMs() == 0)
+                .toList();
         String name = Messages.formatConstant(kind);
         if (hits.size() < minimumHits) {
             findings.accept(new Finding(
                     Reason.TOO_FEW_FAULT_HITS,
                     null,
                     "Of %s planned %s faults, %s landed and %s hit a step in flight; the profile requires %s."
-                            .formatted(counts.planned(), name, counts.landed(), hits.size(), minimumHits),
+                                    .formatted(counts.planned(), name, counts.landed(), hits.size(), minimumHits)
+                            + (faults.hasScenarioFilter()
+                                    ? " Its faults.scenarioFilter must select a scenario with such a fault."
+                                    : ""),
                     hits.stream().map(FaultCounter.Hit::landing).toList()));
         }
         for (FaultCounter.Hit hit : hits) {
