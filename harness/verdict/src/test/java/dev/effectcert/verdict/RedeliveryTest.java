@@ -167,6 +167,14 @@ class RedeliveryTest {
         assertThat(script.listFindings(BOUNDED_REDELIVERY)).hasSize(findingCount);
     }
 
+    @Test
+    void shouldBlockALongSilenceBetweenRefusalsOfTheSameStep() {
+        scriptCompletedStep()
+                .refuseAttempts(A, 1000, 9000)
+                .sendEffect(A, "first", 9500)
+                .assertReasons(BOUNDED_REDELIVERY, HORIZON_EXCEEDED);
+    }
+
     @ParameterizedTest
     @CsvSource({"8990, 14000, 0", "1999, 14000, 1", "8990, 14001, 1"})
     void shouldRestartTheSilenceAfterALongWaitForAService(long longestWaitMs, long resendMs, int findingCount) {

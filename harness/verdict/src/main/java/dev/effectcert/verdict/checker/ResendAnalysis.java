@@ -150,7 +150,7 @@ final class ResendAnalysis {
         return Optional.empty();
     }
 
-    /** Lists what could have delayed {@code resend}, on its clock. It may have queued behind other steps' slow acks or refusals. */
+    /** Lists what could have delayed {@code resend}, on its clock. It may have queued behind other steps' slow acks, or other workflows' refusals. */
     private List<TimeRange> listDelays(Recorded<Attempt> previous, Recorded<Attempt> resend) {
         int agent = resend.getAgent();
         List<TimeRange> delays = new ArrayList<>(convertPeriods(step.listHolds().stream(), agent));
@@ -162,7 +162,7 @@ final class ResendAnalysis {
                     history.linkFacts().streamForSender(attempt.event().sender()), agent));
             Stream.concat(
                             history.streams().listSlowAckPeriods(host).stream(),
-                            history.streams().getRefusalPeriods().getPeriodsByStep(host).values().stream())
+                            history.indexSiblingRefusals(step.getStep(), host).values().stream())
                     .forEach(period -> delays.add(clocks.convertRange(period, attempt.getAgent(), agent)));
         }
         return delays;

@@ -6,7 +6,6 @@ import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.Sender;
-import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.facts.Fact;
@@ -186,17 +185,14 @@ final class DeliveryFailures {
 
     /** Lists the periods in which the host of {@code sender} can have been retrying a refused effect of another workflow. */
     private List<TimeRange> listSiblingRetries(Sender sender, int agent) {
-        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
         long horizonNs = history.run().manifest().timings().redeliveryHorizon().toNanos();
         List<TimeRange> retries = new ArrayList<>();
-        history.streams().getRefusalPeriods().getPeriodsByStep(sender.host()).forEach((refusedStep, refusals) -> {
-            if (!history.plan().getWorkflowOfStep(refusedStep).equals(workflow)) {
-                long completionNs = history.findCompletionOfStep(refusedStep)
-                        .map(record -> clocks.convertTime(record, agent).maxNs())
-                        .orElse(TimeRange.INFINITY_NS);
-                retries.add(new TimeRange(
-                        refusals.minNs(), Math.clamp(completionNs, refusals.maxNs(), refusals.maxNs() + horizonNs)));
-            }
+        history.indexSiblingRefusals(step.getStep(), sender.host()).forEach((refusedStep, refusals) -> {
+            long completionNs = history.findCompletionOfStep(refusedStep)
+                    .map(record -> clocks.convertTime(record, agent).maxNs())
+                    .orElse(TimeRange.INFINITY_NS);
+            retries.add(new TimeRange(
+                    refusals.minNs(), Math.clamp(completionNs, refusals.maxNs(), refusals.maxNs() + horizonNs)));
         });
         return retries;
     }

@@ -19,6 +19,9 @@ import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Incarnations;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
+import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -84,5 +87,16 @@ public record RunHistory(
     /** Returns the record that shows the workflow of {@code step} complete. */
     public Optional<Recorded<WorkflowCompleted>> findCompletionOfStep(int step) {
         return log.findCompletion(plan.getWorkflowOfStep(step));
+    }
+
+    /** Maps each step outside the workflow of {@code step} to the period in which the receiver refused its attempts from {@code host}. */
+    public Map<Integer, TimeRange> indexSiblingRefusals(int step, int host) {
+        Map<Integer, TimeRange> periodsByStep =
+                new HashMap<>(streams.getRefusalPeriods().getPeriodsByStep(host));
+        periodsByStep
+                .keySet()
+                .removeIf(other -> plan.getWorkflowOfStep(other).index()
+                        == plan.getWorkflowOfStep(step).index());
+        return periodsByStep;
     }
 }
