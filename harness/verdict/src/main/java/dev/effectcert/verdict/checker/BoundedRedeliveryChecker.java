@@ -48,8 +48,8 @@ record BoundedRedeliveryChecker(RunHistory history, EffectCounter effects, List<
                 finding.records());
     }
 
-    private boolean hasFindings(StepRecords step, Predicate<Kind> isExcuse) {
-        return !new ResendAnalysis(history, step, isExcuse).listFindings().isEmpty();
+    private boolean hasFindings(StepRecords step, Predicate<Kind> isDelayKind) {
+        return !new ResendAnalysis(history, step, isDelayKind).listFindings().isEmpty();
     }
 
     @Override

@@ -38,11 +38,11 @@ final class ResendAnalysis {
     private final StepRecords step;
     private final Timings timings;
     private final long limitNs;
-    private final Predicate<Fact.Kind> isExcuse;
+    private final Predicate<Fact.Kind> isDelayKind;
 
-    /** Only a disturbance whose kind satisfies {@code isExcuse} can delay a resend. */
-    ResendAnalysis(RunHistory history, StepRecords step, Predicate<Fact.Kind> isExcuse) {
-        this.isExcuse = isExcuse;
+    /** Only a disturbance whose kind satisfies {@code isDelayKind} can delay a resend. */
+    ResendAnalysis(RunHistory history, StepRecords step, Predicate<Fact.Kind> isDelayKind) {
+        this.isDelayKind = isDelayKind;
         this.history = history;
         this.step = step;
         clocks = history.clocks();
@@ -170,7 +170,7 @@ final class ResendAnalysis {
 
     /** A recovery computes, as when it replays a history. A resend after completion only waits, so a run queue cannot delay it. */
     private long sumSchedulingDelaysNs(TimeRange gap, Recorded<Attempt> resend) {
-        if (!isExcuse.test(Fact.Kind.AGENT_STALL) || isAfterCompletion(resend)) {
+        if (!isDelayKind.test(Fact.Kind.AGENT_STALL) || isAfterCompletion(resend)) {
             return 0;
         }
         return history.log().listEvents(SchedulingDelayed.class, resend.getAgent()).stream()
@@ -182,7 +182,7 @@ final class ResendAnalysis {
 
     private List<TimeRange> convertPeriods(Stream<Fact> disturbances, int agent) {
         return disturbances
-                .filter(disturbance -> isExcuse.test(disturbance.kind()))
+                .filter(disturbance -> isDelayKind.test(disturbance.kind()))
                 .map(disturbance -> clocks.convertRange(disturbance.period(), disturbance.agent(), agent))
                 .toList();
     }

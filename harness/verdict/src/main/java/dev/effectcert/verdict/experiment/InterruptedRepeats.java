@@ -12,14 +12,14 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the repeats of a stopped cell whose excuse may have no record. The stop records none of its own kills, and interrupts the
+ * Finds the repeats of a stopped cell whose loss may have no record. The stop records none of its own kills, and interrupts the
  * experiment, whose holds and rejections are recorded as periods only when they end.
  */
 final class InterruptedRepeats {
     private InterruptedRepeats() {}
 
     /** Returns whether an execution of {@code step} first sent its effect after the stop, or after an interrupted hold had begun. */
-    static boolean mayLackExcuse(CellEvidence cell, int step) {
+    static boolean mayLackLossRecord(CellEvidence cell, int step) {
         Set<List<String>> executions = new HashSet<>();
         boolean isStopped = false;
         boolean hasHold = false;

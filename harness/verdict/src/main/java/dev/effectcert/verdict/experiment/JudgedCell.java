@@ -199,7 +199,7 @@ public final class JudgedCell {
     }
 
     private boolean isUndecidedRepeat(Reason reason, int step) {
-        return (Retention.isExcusableRepeat(reason) && InterruptedRepeats.mayLackExcuse(cell, step))
+        return (Retention.isExcusableRepeat(reason) && InterruptedRepeats.mayLackLossRecord(cell, step))
                 || (reason == Reason.REPEAT_DURING_LAB_NOISE
                         && new PausedRepeats(cell, listAttemptsWithoutSiblings(step), activity)
                                 .followsPause(step, findDeclarationNs(step)));

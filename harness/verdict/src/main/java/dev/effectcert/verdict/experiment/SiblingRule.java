@@ -31,7 +31,7 @@ public final class SiblingRule {
         if (attempts.stream().noneMatch(ExperimentAttempt::isBatched)) {
             return attempts;
         }
-        BitSet steps = WorkflowFindings.selectStepsThatNeedAnExcuse(cell);
+        BitSet steps = WorkflowFindings.selectRepeatedOrAbandonedSteps(cell);
         Map<Set<RecordId>, List<PlannedWorkflow>> workflowsBySiblingFaults = new HashMap<>();
         for (ExperimentAttempt attempt : attempts) {
             BatchPosition position = attempt.batch();

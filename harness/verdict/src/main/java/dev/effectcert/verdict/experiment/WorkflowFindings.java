@@ -44,7 +44,7 @@ public final class WorkflowFindings {
                 workflows.add(declared.workflow());
             }
         }
-        BitSet steps = selectStepsThatNeedAnExcuse(cell);
+        BitSet steps = selectRepeatedOrAbandonedSteps(cell);
         workflows.removeIf(workflow -> RunHistory.streamSteps(workflow).noneMatch(steps::get));
         return !waits.isEmpty()
                 && !workflows.isEmpty()
@@ -53,7 +53,7 @@ public final class WorkflowFindings {
                                 && !Collections.disjoint(finding.records(), waits));
     }
 
-    static BitSet selectStepsThatNeedAnExcuse(CellEvidence cell) {
+    static BitSet selectRepeatedOrAbandonedSteps(CellEvidence cell) {
         BitSet steps = new BitSet();
         Map<Integer, Attempt> firstAttempts = new HashMap<>();
         cell.getRecords().forEach(record -> {

@@ -12,6 +12,7 @@ import dev.effectcert.verdict.facts.ClaimBounds;
 import dev.effectcert.verdict.facts.ClaimRequests;
 import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.LinkFacts;
+import dev.effectcert.verdict.facts.ProcessFactReader;
 import dev.effectcert.verdict.facts.ProcessFacts;
 import dev.effectcert.verdict.facts.StoreErrorFacts;
 import dev.effectcert.verdict.timeline.CellTraits;
@@ -56,7 +57,7 @@ public record RunHistory(
         steps.indexSteps();
         RunLog log = new RunLog(streams.getRunRecords(), cellTraits);
         Clocks clocks = new Clocks(log.listEvents(ClockMarker.class));
-        ProcessFacts processFacts = new ProcessFacts(
+        ProcessFacts processFacts = ProcessFactReader.readFacts(
                 plan,
                 log,
                 ClaimRequests.findShapes(log.listEvents(ClaimRaced.class).stream()

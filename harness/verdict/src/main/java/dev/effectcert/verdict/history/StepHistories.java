@@ -30,6 +30,7 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.verdict.facts.ConnectionFacts;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.LinkFacts;
+import dev.effectcert.verdict.facts.ProcessFactReader;
 import dev.effectcert.verdict.facts.ProcessFacts;
 import dev.effectcert.verdict.facts.ServingMembers;
 import dev.effectcert.verdict.facts.StoreErrorFacts;
@@ -72,7 +73,7 @@ public final class StepHistories {
         this.plan = plan;
         log = new RunLog(records);
         clocks = new Clocks(log.listEvents(ClockMarker.class));
-        facts = new ProcessFacts(plan, log, Set.of());
+        facts = ProcessFactReader.readFacts(plan, log, Set.of());
         links = new LinkFacts(plan, log, facts);
         storeErrors = new StoreErrorFacts(plan, log);
         connections = new ConnectionFacts(plan, log, clocks, facts, links, new ServingMembers(plan));

@@ -36,9 +36,9 @@ public enum Retention {
     /**
      * A finding that rests on the end of a deployment, such as an unfinished workflow, never counts.
      *
-     * @param hasAllExcuses tells whether every record that could excuse the finding's step is in the evidence
+     * @param hasAllLossRecords tells whether every record that could excuse the finding's step is in the evidence
      */
-    public static Retention classifyFinding(Finding finding, BooleanSupplier hasAllExcuses) {
+    public static Retention classifyFinding(Finding finding, BooleanSupplier hasAllLossRecords) {
         Reason reason = finding.reason();
         if (isUnconditional(reason)) {
             return COUNTED;
@@ -51,7 +51,7 @@ public enum Retention {
             return UNDECIDED;
         }
         boolean isListed = REPEATS.contains(reason) || reason.getStatus() == Status.UNMET;
-        if ((isListed || ResultTable.INDEPENDENT_OF_STALLS.contains(reason)) && hasAllExcuses.getAsBoolean()) {
+        if ((isListed || ResultTable.INDEPENDENT_OF_STALLS.contains(reason)) && hasAllLossRecords.getAsBoolean()) {
             return COUNTED;
         }
         return isListed ? UNDECIDED : DISCARDED;

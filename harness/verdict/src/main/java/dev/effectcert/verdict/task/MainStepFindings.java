@@ -62,7 +62,7 @@ final class MainStepFindings implements CheckerSuite.StepListener {
         Finding located = finding.withTask(history.run().findTaskNumber());
         Retention retention = reason == Reason.REPEAT_DURING_LAB_NOISE && followsPause(step)
                 ? Retention.UNDECIDED
-                : Retention.classifyFinding(finding, () -> !isLost || hasAllExcuses(step));
+                : Retention.classifyFinding(finding, () -> !isLost || hasAllLossRecords(step));
         if (retention == Retention.COUNTED) {
             countedFindings.add(new RowFinding(requirement, located));
         } else if (retention == Retention.UNDECIDED && undecidedFindings.size() < Finding.MAX_LISTED_COUNT) {
@@ -100,13 +100,13 @@ final class MainStepFindings implements CheckerSuite.StepListener {
         return pauseCount > 0 && step.getExecutions().size() - 1 <= pauseCount + faultCount;
     }
 
-    /** Most excuses are recorded only when they end, so every member must have recorded on until then. */
-    private boolean hasAllExcuses(StepRecords step) {
+    /** Most losses are recorded only when they end, so every member must have recorded on until then. */
+    private boolean hasAllLossRecords(StepRecords step) {
         return !step.getAttempts().isEmpty()
-                && IntStream.range(0, history.run().agentCount()).allMatch(agent -> hasAllExcuses(step, agent));
+                && IntStream.range(0, history.run().agentCount()).allMatch(agent -> hasAllLossRecords(step, agent));
     }
 
-    private boolean hasAllExcuses(StepRecords step, int agent) {
+    private boolean hasAllLossRecords(StepRecords step, int agent) {
         long stallThresholdNs = history.plan().getStallThreshold().toNanos();
         TimeRange followingPeriod = new TimeRange(
                 findLatestTimeNs(step.getAttempts().stream(), agent),
