@@ -27,5 +27,16 @@ entered a gate between its message and the fault. The stricter sibling rule deni
 A fault of a round still comes up to the parking time after a held message or ack, and later after a gate. A write that the engine defers for less than that is stored by then.
 Only the experiments that run alone can show such a defect.
 
-A sibling's refused attempts are no recorded delay of another step's resend. An engine that sends its effects strictly in order could therefore exceed its horizon in a batch, if its
-takeover takes longer than that horizon. No test or run has shown it.
+## A sibling's refused attempts
+
+A host that sends its effects strictly in order sends nothing else while it retries a refused one, and in a batch that one belongs to a sibling. The judge knew that delay for slow acks, but not for refusals.
+Scripted histories show two effects; no run has shown either.
+
+| The queued attempt | Got | Now |
+|---|---|---|
+| Is resent after more than the horizon | `blocked` as `horizon-exceeded`. The review had taken this for a `fail` | The silence starts again after the sibling's last refusal |
+| Times out in the queue, and its step is abandoned | **`fail`** as `lost-effect` | `runner_blocked`. The sibling rule then runs the experiment alone, where a broken engine fails |
+
+The first version counted the step's own refusals too. A second reader saw that this excused a long backoff between two of them, so only other workflows count, and an experiment that runs alone is judged as before.
+
+Running all refusals alone would have removed the case by construction. It was not built, since it would take three actions and all their pairs out of the batches.

@@ -75,6 +75,8 @@ Of the faults of members, only the sample at the second gate has a settled step.
 The cells [starved their own agent](agent-starvation.md). In the first run, five experiments used up their attempts. In the second, each of about 97 faults of members caused a failover and so took a cell,
 and each discarded attempt took another.
 
+With the agent's higher weight, `correct-late-marker` passes a 20% sample of the experiments on 5 cores, in a harness time of 117 s. All 194 required ones landed, and 20 attempts were discarded.
+
 ### `correct-sentinel-checkpoints`: a wrong `fail`
 
 **Truth.** The engine was right. Host 2 lost its lease in a partition, and claimed the step again 0.9 s after that healed. Twelve seconds later the agent stalled ten times, for up to 0.98 s each. The host's log shows a
@@ -108,4 +110,4 @@ The warnings "channel not registered to an event loop" were connections that arr
 That stall came when ten cells restarted their six members within seconds. It ended several leases, and so left those repeats undetermined.
 
 **A possible cost.** The release check then gave `blocked` for BullMQ 6.7.16 in 3 of 3 replays, where it had failed. Its second execution follows a long poll, which this rule takes for a grant that may have been late.
-The first guess was that only the newly offered expiries make that doubt. But with those limited to recorded delays, the stored evidence was still `blocked`, so that change was dropped. The cause is not known.
+The first guess was that only the newly offered expiries make that doubt. But with those limited to recorded delays, the stored evidence was still `blocked`, so that change was dropped. [The cause](late-grants.md) was found later.
