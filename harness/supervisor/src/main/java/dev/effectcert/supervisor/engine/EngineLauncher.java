@@ -169,18 +169,25 @@ public final class EngineLauncher implements AutoCloseable {
                         incarnation.getCommand(), () -> listEngineProcesses(incarnation.getProcess()), buildDirectory);
     }
 
-    /** The message becomes evidence, so it quotes only the program of the command. */
-    EngineStartException createStartException(EngineCommand command, String problem) {
+    long measureOutputBytes(EngineCommand command) {
+        return runDirectory.measureOutputBytes(command.processName());
+    }
+
+    /** The message becomes evidence, so it quotes only the program of the command. The output before {@code outputOffset} is that of earlier incarnations. */
+    EngineStartException createStartException(EngineCommand command, long outputOffset, String problem) {
         String output = OutputExcerpt.selectLines(collectSecrets(command)
                         .createRedactor()
-                        .apply(runDirectory.readOutputTail(command.processName())))
+                        .apply(runDirectory.readOutputTail(command.processName(), outputOffset)))
                 .replaceAll("[\\p{Cc}&&[^\n\t]]", "?");
+        String missingOutput = outputOffset < MAX_OUTPUT_BYTES ? " none" : " discarded, because the log is full";
         return new EngineStartException("%s %s\n  command: %s\n  last output:%s"
                 .formatted(
                         command.processName(),
                         problem,
                         String.join(" ", SecretPatterns.redactCommand(command.command())),
-                        output.isBlank() ? " none" : "\n" + output.indent(4).stripTrailing()));
+                        output.isBlank()
+                                ? missingOutput
+                                : "\n" + output.indent(4).stripTrailing()));
     }
 
     /** The message becomes evidence, and any environment value may be a password. */

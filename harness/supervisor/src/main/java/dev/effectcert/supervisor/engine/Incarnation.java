@@ -12,13 +12,15 @@ public final class Incarnation {
     private final int number;
     private final EngineCommand command;
     private final ProcessGroup process;
+    private final long outputOffset;
     private final BooleanSupplier powerLoss;
     private final CompletableFuture<Integer> recordedExit = new CompletableFuture<>();
     private volatile boolean wasReady;
     private volatile boolean exitRequested;
 
     /** {@code powerLoss} follows each crash, and returns whether it has landed. */
-    Incarnation(int number, EngineCommand command, ProcessGroup process, BooleanSupplier powerLoss) {
+    Incarnation(int number, EngineCommand command, ProcessGroup process, long outputOffset, BooleanSupplier powerLoss) {
+        this.outputOffset = outputOffset;
         this.powerLoss = powerLoss;
         this.number = number;
         this.command = command;
@@ -81,6 +83,11 @@ public final class Incarnation {
 
     EngineCommand getCommand() {
         return command;
+    }
+
+    /** Returns where its output begins in the log, which all incarnations of the process share. */
+    long getOutputOffset() {
+        return outputOffset;
     }
 
     public boolean hasExited() {

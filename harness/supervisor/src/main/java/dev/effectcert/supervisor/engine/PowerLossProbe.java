@@ -64,7 +64,7 @@ public final class PowerLossProbe {
             if (!Waits.awaitCompletion(process.onExit(), TIMEOUT) || Waits.awaitResult(process.onExit()) != 0) {
                 return Optional.of("cannot observe a process's syncs: "
                         + directory
-                                .readOutputTail(PROCESS_NAME)
+                                .readOutputTail(PROCESS_NAME, /* startOffset= */ 0)
                                 .lines()
                                 .findFirst()
                                 .orElse("it did not start"));

@@ -133,10 +133,16 @@ public final class RunDirectory implements AutoCloseable {
         return output.resolve(processName + ".log");
     }
 
-    String readOutputTail(String processName) {
-        Path file = getOutputFile(processName);
-        byte[] tail =
-                readLog(file.getFileName().toString(), Math.max(0, file.toFile().length() - CHUNK_BYTES));
+    /** Returns the size of the output that all incarnations of {@code processName} have written so far. */
+    long measureOutputBytes(String processName) {
+        return getOutputFile(processName).toFile().length();
+    }
+
+    /** Returns the end of the output that follows {@code startOffset}. */
+    String readOutputTail(String processName, long startOffset) {
+        byte[] tail = readLog(
+                getOutputFile(processName).getFileName().toString(),
+                Math.max(startOffset, measureOutputBytes(processName) - CHUNK_BYTES));
         return new String(tail, StandardCharsets.UTF_8);
     }
 

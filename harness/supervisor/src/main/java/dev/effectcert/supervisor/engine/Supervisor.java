@@ -176,6 +176,7 @@ public abstract class Supervisor implements AutoCloseable {
             if (attempt == MAX_START_ATTEMPTS) {
                 throw launcher.createStartException(
                         incarnation.getCommand(),
+                        incarnation.getOutputOffset(),
                         "exited with code %d before it was ready, in each of %d attempts"
                                 .formatted(incarnation.awaitExit(), attempt));
             }
@@ -224,8 +225,9 @@ public abstract class Supervisor implements AutoCloseable {
 
     private Incarnation launchIncarnation(int number) {
         EngineCommand command = prepareStart(number);
+        long outputOffset = launcher.measureOutputBytes(command);
         ProcessGroup process = launcher.launchProcess(command, node == null ? null : node.namespace());
-        Incarnation incarnation = new Incarnation(number, command, process, this::losePower);
+        Incarnation incarnation = new Incarnation(number, command, process, outputOffset, this::losePower);
         current = incarnation;
         tasks.startTask(() -> superviseIncarnation(incarnation));
         return incarnation;
@@ -257,8 +259,14 @@ public abstract class Supervisor implements AutoCloseable {
                 return true;
             }
             if (deadline.hasPassed()) {
+                if (incarnation.isExitRequested()) {
+                    // No successor has been started, so the engine has not failed to start.
+                    throw new IllegalStateException("the harness did not succeed in ending incarnation %s of %s"
+                            .formatted(incarnation.getNumber(), getProcessName()));
+                }
                 throw launcher.createStartException(
                         incarnation.getCommand(),
+                        incarnation.getOutputOffset(),
                         "was running, but not ready on %s within its startTimeout of %d s"
                                 .formatted(describeAddresses(), startTimeout.toSeconds()));
             }
@@ -276,6 +284,7 @@ public abstract class Supervisor implements AutoCloseable {
         if (unrequestedExitCount.incrementAndGet() > MAX_UNREQUESTED_EXITS) {
             throw launcher.createStartException(
                     incarnation.getCommand(),
+                    incarnation.getOutputOffset(),
                     "exited by itself more than %d times, last with code %d"
                             .formatted(MAX_UNREQUESTED_EXITS, incarnation.awaitExit()));
         }

@@ -70,7 +70,7 @@ class RunDirectoryTest {
 
         try (EngineLauncher launcher =
                 new EngineLauncher(root, directory, Sandbox.UNCONFINED, 1, ManifestSecrets::new)) {
-            assertThat(launcher.createStartException(command, "exited"))
+            assertThat(launcher.createStartException(command, /* outputOffset= */ 0, "exited"))
                     .hasMessageEndingWith(
                             "Error: ${URL} refused ${PASSWORD}, code 11, token ${EFFECTCERT_GATEWAY_TOKEN}");
         }

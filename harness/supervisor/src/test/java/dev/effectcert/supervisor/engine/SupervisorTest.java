@@ -67,6 +67,30 @@ class SupervisorTest {
     }
 
     @Test
+    void shouldQuoteNoOutputOfAnEarlierIncarnation() {
+        createService(
+                "if [ -e started ]; then echo no license; else touch started; echo ERROR earlier; fi; exit 7",
+                List.of(),
+                30);
+
+        assertThatThrownBy(service::ensureRunning)
+                .hasMessageEndingWith("last output:\n    no license")
+                .hasMessageNotContaining("earlier");
+    }
+
+    @Test
+    void shouldNotBlameTheEngineForAProcessThatTheHarnessHasNotEnded() {
+        createService("trap '' TERM; touch running; while true; do sleep 60; done", List.of("false"), 1);
+        assertThatThrownBy(service::ensureRunning).isInstanceOf(EngineStartException.class);
+        await().until(() -> Files.exists(root.resolve("running")));
+        var _ = service.getIncarnation().terminateProcess();
+
+        assertThatThrownBy(service::restoreReadiness)
+                .isExactlyInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("ending incarnation 1 of service-store");
+    }
+
+    @Test
     void shouldNotQuoteAPasswordOfAnotherCommand() {
         secrets.addCommand(List.of("check", "--password", "hunter2"));
         createService("printf 'refused hunter%s' 2", List.of(), 30);
