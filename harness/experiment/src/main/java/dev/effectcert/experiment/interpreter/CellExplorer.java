@@ -4,7 +4,6 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
-import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
@@ -13,7 +12,6 @@ import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
 import dev.effectcert.experiment.trace.PointExtractor;
-import dev.effectcert.experiment.trace.RequestTranscript;
 import dev.effectcert.experiment.trace.TracedRuns;
 import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.Plan;
@@ -181,16 +179,10 @@ public final class CellExplorer {
         }
         Interpreter interpreter = new Interpreter(cell, times, idleTraffic, experiment, isTraced);
         cell.setListener(interpreter);
-        RequestTranscript transcript =
-                new RequestTranscript(interpreter.getWorkflow().id());
-        cell.getInterception().setInterceptor(message -> {
-            transcript.addMessage(message);
-            return interpreter.interceptMessage(message);
-        });
+        cell.getInterception().setInterceptor(interpreter);
         Waits.runBlocking(interpreter::runInRealTime);
         if (hasFaults) {
-            cell.getRecorder()
-                    .recordEvent(new RequestsObserved(interpreter.getWorkflow().index(), transcript.listRequests()));
+            cell.getRecorder().recordEvent(interpreter.describeRequests());
             cell.getRecorder().recordEvent(new ExperimentEnded());
         }
         return interpreter;

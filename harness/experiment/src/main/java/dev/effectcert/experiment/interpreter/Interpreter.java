@@ -3,6 +3,7 @@ package dev.effectcert.experiment.interpreter;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
+import dev.effectcert.evidence.event.ExperimentEvent.RequestsObserved;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.experiment.action.ActionContext;
 import dev.effectcert.experiment.action.Trigger;
@@ -16,6 +17,7 @@ import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
+import dev.effectcert.experiment.trace.RequestTranscript;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.ActionKind;
@@ -49,6 +51,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private final Siblings siblings;
     private final MessageHolds holds;
     private final TestedWorkflow workflow;
+    private final RequestTranscript transcript;
     private final BackgroundWorkflows background;
     private final Setup setup;
     private final WaitDriver waits;
@@ -94,6 +97,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
                 || experiment.injections().stream()
                         .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
         workflow = TestedWorkflow.create(cell, times, experiment.workflow(), awaitsDispatch);
+        transcript = new RequestTranscript(getWorkflow().id());
         waits = new WaitDriver(experiment.workflow().waitKind(), times, workflow, injections, cell.getRecorder());
         setup = new Setup(experiment, isTraced, times, background, cell.getHostCount());
         points = new PointTracker(cell, workflow, injections, setup, siblings, isTraced, this::startInjection);
@@ -211,8 +215,13 @@ final class Interpreter implements CellListener, MessageInterceptor {
         return points.listObservations();
     }
 
+    RequestsObserved describeRequests() {
+        return new RequestsObserved(getWorkflow().index(), transcript.listRequests());
+    }
+
     @Override
     public synchronized Decision interceptMessage(Message message) {
+        transcript.addMessage(message);
         if (!hasStarted || hasEnded) {
             return Decision.PASS;
         }
@@ -266,6 +275,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         if (!isTestedStep(attempt.step())) {
             return Optional.empty();
         }
+        transcript.addLogicalId(attempt.logicalId());
         injections.findParticipant().ifPresent(Participant::observeAttempt);
         Optional<ActiveInjection> started = points.passAttempt(Point.Kind.ATTEMPT, attempt);
         Optional<Refusal> refusal = injections.offerToActions(action -> action.chooseRefusal(attempt));

@@ -9,7 +9,6 @@ import dev.effectcert.experiment.cell.api.CellListener;
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
 import dev.effectcert.experiment.trace.IdleTraffic;
-import dev.effectcert.experiment.trace.RequestTranscript;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.BatchKey;
@@ -47,7 +46,6 @@ final class Round implements CellListener, MessageInterceptor {
         final int batchIndex;
         final Experiment experiment;
         final Interpreter interpreter;
-        final RequestTranscript transcript;
         final Map<Integer, Participant> participantsByInjection = new HashMap<>();
 
         Member(int batchIndex, Experiment experiment, Cell cell, MessageHolds holds) {
@@ -55,7 +53,6 @@ final class Round implements CellListener, MessageInterceptor {
             this.experiment = experiment;
             interpreter = new Interpreter(
                     cell, times, holds.shareHolds(batchIndex), background, this, experiment, /* isTraced= */ false);
-            transcript = new RequestTranscript(interpreter.getWorkflow().id());
         }
 
         @Override
@@ -174,8 +171,7 @@ final class Round implements CellListener, MessageInterceptor {
 
     synchronized List<RequestsObserved> listRequests() {
         return members.stream()
-                .map(member -> new RequestsObserved(
-                        member.interpreter.getWorkflow().index(), member.transcript.listRequests()))
+                .map(member -> member.interpreter.describeRequests())
                 .toList();
     }
 
@@ -183,7 +179,6 @@ final class Round implements CellListener, MessageInterceptor {
     public synchronized Decision interceptMessage(Message message) {
         boolean isHeld = false;
         for (Member member : members) {
-            member.transcript.addMessage(message);
             // No action of a batch rejects or resets a message on its arrival.
             isHeld |= member.interpreter.interceptMessage(message) == Decision.HOLD;
         }

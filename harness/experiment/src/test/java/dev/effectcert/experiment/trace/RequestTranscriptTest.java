@@ -32,6 +32,17 @@ class RequestTranscriptTest {
     }
 
     @Test
+    void shouldListRequestsThatNameOnlyALogicalIdEvenIfTheyPrecedeTheFirstAttempt() {
+        addExchange(0, 1, "FAIL", "job-0001", Message.Outcome.ROWS);
+        addExchange(0, 2, "OTHER", "job-0002 of 17", Message.Outcome.ROWS);
+        transcript.addLogicalId("job-0001");
+        transcript.addLogicalId("17");
+        addExchange(1, 3, "COMPLETE", "job-0001", Message.Outcome.ROWS);
+
+        assertThat(transcript.listRequests()).map(ObservedRequest::shape).containsExactly("FAIL", "COMPLETE");
+    }
+
+    @Test
     void shouldKeepOnlyTheLastRequestsOfALongWorkflow() {
         for (int index = 0; index < 20_000; index++) {
             addExchange(0, index, "STEP " + index, "workflow-7", Message.Outcome.ROWS);
