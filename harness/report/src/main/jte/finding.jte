@@ -10,9 +10,13 @@
 <details class="finding" open="${expanded}">
   <summary>
     <b>${view.getFinding().id()}</b> <code>${view.getFinding().reason().getCode()}</code>
-    ${view.getFinding().message()}
+    <span class="message">${view.getFinding().message()}</span>
   </summary>
-  @template.story(view, report)
+  @if(report.findLeadingFinding().filter(view::equals).isPresent())
+    <p class="muted">Its diagram is <a href="#first-finding">at the top of the page</a>.</p>
+  @else
+    @template.story(view, report)
+  @endif
   @if(!view.events().isEmpty())
     @if(!view.listEffects().isEmpty())
       <table class="effects">

@@ -1,10 +1,11 @@
 @import dev.effectcert.evidence.event.RunEvent.ProgramStarted
 @import dev.effectcert.report.text.Declaration
-@import dev.effectcert.report.html.FindingView
+@import dev.effectcert.report.html.CauseSection
 @import dev.effectcert.report.html.HtmlReport
 @import dev.effectcert.report.html.RunCharts
 @import dev.effectcert.report.text.Formats
 @import dev.effectcert.verdict.RequirementResult
+@import dev.effectcert.verdict.Status
 @param HtmlReport report
 <!DOCTYPE html>
 <html lang="en">
@@ -19,13 +20,6 @@
 <main>
   @template.summary(report)
 
-  @if(report.signature() == null)
-    <section id="cause">
-      <h2>Cause</h2>
-      <pre>${report.verdict().requirements().getFirst().message()}</pre>
-    </section>
-  @endif
-
   <section id="requirements">
     <h2>Requirements</h2>
     <table>
@@ -34,10 +28,10 @@
         <tr class="${result.status().getCode()}">
           <td class="nowrap"><code>${result.id().getCode()}</code></td>
           <td><span class="badge">${result.status().getCode()}</span></td>
-          <td>${report.signature() == null ? "Not judged." : result.message()}</td>
+          <td>${result.status() == Status.MET ? result.message() : result.reason().getDescription()}</td>
           <td class="number">
-            @if(report.sections().stream().anyMatch(section -> section.result().equals(result)))
-              <a href="#${result.id().getCode()}">${Formats.formatCount(result.findingCount())}</a>
+            @if(report.findSectionId(result).isPresent())
+              <a href="#${report.findSectionId(result).get()}">${Formats.formatCount(result.findingCount())}</a>
             @endif
           </td>
         </tr>
@@ -45,25 +39,8 @@
     </table>
   </section>
 
-  @for(HtmlReport.Section section : report.sections())
-    <section id="${section.result().id().getCode()}" class="${section.result().status().getCode()}">
-      <h2>${section.result().id().getCode()} <span class="badge">${section.result().status().getCode()}</span></h2>
-      @if(section.findings().getFirst().history().cause() == null)
-        <p>${section.result().message()}</p>
-      @endif
-      <p class="muted">Findings shown: ${section.findings().size()} of ${Formats.formatCount(section.result().findingCount())}.</p>
-      @for(var group : section.groupByCause().entrySet())
-        !{boolean isFirstGroup = group.getValue().getFirst().equals(section.findings().getFirst());}
-        @if(!isFirstGroup)
-          <h3 class="muted">Possibly the same defect: ${group.getKey()}</h3>
-        @elseif(!section.result().message().startsWith(group.getKey()) || section.groupByCause().size() > 1)
-          <h3>${group.getKey()}</h3>
-        @endif
-        @for(FindingView view : group.getValue())
-          @template.finding(view, view.equals(section.findings().getFirst()), report)
-        @endfor
-      @endfor
-    </section>
+  @for(CauseSection section : report.sections())
+    @template.section(section, report)
   @endfor
 
   @if(report.verdict().coverage().experiments() != null)

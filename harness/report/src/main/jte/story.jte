@@ -28,5 +28,12 @@
 </dl>
 @if(!view.events().isEmpty())
   @template.diagram(view.diagram())
+  @if(!view.history().causalRequests().isEmpty())
+    <ol class="requests">
+      @for(var request : view.history().causalRequests())
+        <li>At ${request.formatTime()}, ${request.formatActor()} ${request.description()}.</li>
+      @endfor
+    </ol>
+  @endif
   <p class="muted">${view.history().plannedStep()}</p>
 @endif

@@ -32,8 +32,17 @@
   .command { user-select: all; }
   dt, .muted { color: var(--muted); }
   #outcome { margin-right: 8px; padding: 3px 16px; border-radius: 8px; background: var(--color); color: var(--card); text-transform: uppercase; }
-  #summary { font-size: 17px; }
+  #summary, #duplicates { font-size: 17px; }
   #first-finding, #meaning { padding: 8px 0; border-top: 1px solid var(--rule); }
+  #first-finding { margin-top: 12px; border-bottom: 1px solid var(--rule); }
+  #causes > div { margin: 12px 0; padding: 2px 0 2px 14px; border-left: 4px solid var(--color); }
+  #causes h2 { margin: 0; font-size: 16px; }
+  #causes dl { grid-template-columns: 106px 1fr; margin: 6px 0 0; }
+  .message { white-space: pre-wrap; }
+  .similar { margin-left: 16px; }
+  .similar > summary { color: var(--muted); }
+  .requests { margin: 8px 0; padding-left: 24px; font-size: 13px; }
+  .requests ::marker { color: var(--purple); font-weight: 700; }
   .counts { display: flex; flex-wrap: wrap; justify-content: space-between; gap: 8px 24px; padding-top: 12px; border-top: 1px solid var(--rule); color: var(--muted); }
   .counts b { display: block; color: var(--text); font-size: 21px; }
   .columns { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(300px, 100%), 1fr)); gap: 16px 32px; align-items: start; }
@@ -80,8 +89,9 @@
   .mark rect, .series, rect.fault-band, rect.fault-period, rect.quiet-band { fill: var(--fill); stroke: var(--stroke); }
   .mark text { fill: var(--label, var(--text)); font-size: 11px; }
   .series { stroke-width: 1.6; stroke-linejoin: round; }
-  .neutral { --fill: var(--page); --stroke: #a9b2bf; }
+  .mark, .neutral { --fill: var(--page); --stroke: #a9b2bf; }
   .claim { --fill: color-mix(in srgb, var(--blue) 16%, var(--card)); --stroke: var(--blue); }
+  .mark.request, .legend .request { --fill: var(--card); --stroke: var(--purple); --label: var(--purple); }
   .effect { --fill: var(--green); --stroke: var(--green); --label: var(--card); }
   .repeat { --fill: var(--red); --stroke: var(--red); --label: var(--card); }
   .retry { --fill: var(--card); --stroke: var(--green); }
@@ -105,7 +115,7 @@
     header, section { padding: 14px 12px; }
   }
   @media (max-width: 560px) {
-    dl, header dl { grid-template-columns: 1fr; gap: 0; }
+    dl, header dl, #causes dl { grid-template-columns: 1fr; gap: 0; }
     dd { margin-bottom: 6px; }
     h1 { font-size: 22px; }
     #requirements tr { display: flex; flex-wrap: wrap; border-bottom: 1px solid var(--rule); }

@@ -5,6 +5,7 @@
 @import dev.effectcert.report.text.Formats
 @import dev.effectcert.report.text.VerdictText
 @import dev.effectcert.verdict.Coverage
+@import dev.effectcert.verdict.Diagnosis
 @import dev.effectcert.verdict.Outcome
 @import dev.effectcert.verdict.Verdict
 @param HtmlReport report
@@ -18,8 +19,26 @@
   </h1>
   @if(verdict.outcome() == Outcome.RUNNER_BLOCKED)
     <p><b>The harness could not judge this run. This is neither a pass nor a fail of the engine: run it again.</b></p>
+  @elseif(verdict.outcome() == Outcome.BLOCKED)
+    <p><b>The run could not show that the guarantee holds. This is neither a pass nor a fail: remove each cause below, and run again.</b></p>
   @endif
-  <p id="summary">${verdict.summary()}</p>
+  !{Diagnosis diagnosis = verdict.diagnoseResults();}
+  @if(verdict.outcome() == Outcome.PASS || verdict.outcome() == Outcome.FAIL)
+    <p id="summary">${verdict.summary()}</p>
+  @else
+    <p id="duplicates">${diagnosis.duplicates().message()}</p>
+    @template.causes(diagnosis.causes())
+  @endif
+  !{FindingView first = report.findLeadingFinding().orElse(null);}
+  @if(first != null)
+    <div id="first-finding">
+      <p><b>${first.getFinding().id()}</b> ${verdict.outcome() == Outcome.FAIL ? first.getFinding().message() : "has this history."} <a href="#${first.getFinding().reason().getCode()}">Details</a></p>
+      @template.story(first, report)
+    </div>
+  @endif
+  @if(verdict.outcome() == Outcome.FAIL && (diagnosis.causes().size() > 1 || first == null || first.history().cause() == null))
+    @template.causes(diagnosis.causes())
+  @endif
   <dl>
     <dt>Guarantee</dt><dd><b>${Formats.formatConstant(verdict.guarantee())}</b></dd>
     <dt>Build</dt><dd><code>${verdict.buildDigest()}</code></dd>
@@ -78,14 +97,6 @@
         <dd><ul>@for(String exclusion : report.signature().exclusions())<li>${exclusion}</li>@endfor</ul></dd>
       @endif
     </dl>
-  @endif
-  @if(!report.sections().isEmpty())
-    !{HtmlReport.Section section = report.sections().getFirst();}
-    !{FindingView first = section.findings().getFirst();}
-    <div id="first-finding">
-      <p><b>${first.getFinding().id()}</b> ${first.getFinding().message()} <a href="#${section.result().id().getCode()}">Details</a></p>
-      @template.story(first, report)
-    </div>
   @endif
   @if(report.signature() != null && report.run().replay() == null)
     <div class="counts">

@@ -28,6 +28,7 @@ import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.report.text.Formats;
+import dev.effectcert.report.text.StepEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,8 +75,9 @@ class ReportPageTest {
             browser.driver.executeScript(
                     "document.querySelectorAll('details').forEach(details => details.open = true)");
             browser.awaitText(":target", "last response " + Formats.quoteText(MARKUP));
-            browser.awaitText("#evidence-complete", "log: " + MARKUP);
-            assertThat(browser.driver.findElements(By.id("race-control"))).isEmpty();
+            browser.awaitText("#harness-failed", "log: " + MARKUP);
+            assertThat(browser.driver.findElements(By.id("evidence-incomplete")))
+                    .isEmpty();
             assertThat(browser.driver.executeScript("return performance.getEntriesByType('resource').length"))
                     .isEqualTo(0L);
             assertThat(browser.listConsoleMessages()).isEmpty();
@@ -133,7 +135,8 @@ class ReportPageTest {
                     "crash the services for longer than a lease",
                     " replay ");
             browser.awaitText("#first-finding .variations", "At the same point, crash the services.");
-            browser.awaitText("#first-finding .wide", "services");
+            browser.awaitText("#first-finding .wide", "services", "request 1");
+            browser.awaitText("#first-finding .requests", "host 1 sent", "SELECT");
             browser.awaitText(".records .request", "host 1", "SELECT", "returned nothing");
             browser.awaitText(".log-lines", "recovering workflow-0 " + MARKUP);
             browser.awaitText(".map", "between the effect of step 0 and its ack", "X", "+");
@@ -190,7 +193,29 @@ class ReportPageTest {
             browser.driver.get(url);
 
             browser.awaitText("header", "with no quiet window");
-            browser.awaitText("main", "No such module");
+            browser.awaitText("#causes", "did not start", "No such module", "Responsible", "Next step");
+        }
+    }
+
+    /** SVG fills a shape without a style in black, the color of its label. */
+    @Test
+    void shouldFillEveryKindOfMark() throws IOException {
+        writeReport();
+
+        try (Browser browser = new Browser(directory)) {
+            browser.driver.get(directory.resolve("report.html").toUri().toString());
+            WebElement mark = browser.findElement("header .wide .mark");
+
+            for (StepEvent.Kind kind : StepEvent.Kind.values()) {
+                browser.driver.executeScript(
+                        "arguments[0].setAttribute('class', arguments[1])",
+                        mark,
+                        "mark " + Formats.formatConstant(kind));
+                assertThat(mark.findElement(By.cssSelector("rect:not(.citation)"))
+                                .getCssValue("fill"))
+                        .as("%s", kind)
+                        .isNotEqualTo("rgb(0, 0, 0)");
+            }
         }
     }
 

@@ -42,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OfflineCommandsTest {
     private static final String UNAUTHENTICATED = "--allow-unauthenticated";
@@ -92,7 +94,7 @@ class OfflineCommandsTest {
         assertThat(runCommand(0, "verify", "--public-key=" + keyFile))
                 .startsWith("Verified")
                 .contains(fingerprint)
-                .doesNotContain("does not show");
+                .doesNotContain("does not show who signed");
     }
 
     @Test
@@ -101,16 +103,25 @@ class OfflineCommandsTest {
         String pem = Files.readString(directory.resolve("certificate.signed"));
         directory = Files.writeString(customerDirectory.resolve("mailed.txt"), "\uFEFF" + pem.replace("\n", "\r\n"));
 
-        assertThat(runCommand(0, "verify", keyOption))
-                .startsWith("Verified: the given key signed")
-                .contains(
-                        "Not checked: the evidence",
-                        "Outcome:  runner_blocked. The build is NOT CERTIFIED",
-                        "sha256:0",
-                        "Not tested:");
+        assertThat(runCommand(2, "verify", keyOption))
+                .startsWith("NOT CERTIFIED: the signature is valid, but the run's outcome is runner_blocked.")
+                .contains("Not checked:", "the evidence", "sha256:0", "Not tested:")
+                .doesNotContain("Promise");
         assertThat(runCommand(1, "verify", UNAUTHENTICATED))
                 .startsWith("NOT VERIFIED")
                 .contains("--public-key");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0, CERTIFIED", "false, 2, NOT CERTIFIED"})
+    void shouldAcceptTheCertificateOfAPassOnlyIfItsRunIsCertifying(boolean isCertifying, int exitCode, String heading)
+            throws IOException {
+        ObjectNode verdict = Json.MAPPER.valueToTree(RunOutput.readVerdict(directory));
+        signVerdict(Json.encode(verdict.put("outcome", "pass").put("certifying", isCertifying)));
+        String keyOption = "--public-key=" + directory.resolve("public-key.pem");
+        directory = directory.resolve("certificate.signed");
+
+        assertThat(runCommand(exitCode, "verify", keyOption)).startsWith(heading + ": the signature is valid");
     }
 
     @Test

@@ -86,6 +86,11 @@ public record Certificate(
                 && expectedRun.redactEnvironment().equals(run.redactEnvironment());
     }
 
+    /** Returns whether this is the pass of a certifying run under today's rules. */
+    public boolean certifiesBuild() {
+        return outcome == Outcome.PASS && certifying && rulesVersion == Verdict.RULES_VERSION;
+    }
+
     byte[] encodeJson() {
         return (Json.MAPPER.valueToTree(this).toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8);
     }

@@ -2,6 +2,9 @@ package dev.effectcert.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.effectcert.protocol.Json;
+import dev.effectcert.report.text.CauseText;
+import dev.effectcert.verdict.Cause;
+import dev.effectcert.verdict.Diagnosis;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Status;
@@ -9,8 +12,12 @@ import dev.effectcert.verdict.Verdict;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
@@ -22,10 +29,12 @@ final class JunitXml {
 
     private final XMLStreamWriter xml;
     private final Verdict verdict;
+    private final Diagnosis diagnosis;
 
     private JunitXml(XMLStreamWriter xml, Verdict verdict) {
         this.xml = xml;
         this.verdict = verdict;
+        diagnosis = verdict.diagnoseResults();
     }
 
     static String formatVerdict(Verdict verdict) {
@@ -53,7 +62,7 @@ final class JunitXml {
             writeTestCase(result);
         }
         startElement("system-out");
-        xml.writeCharacters(verdict.summary());
+        xml.writeCharacters(verdict.summary() + "\n" + formatCauses(_ -> true));
         xml.writeEndDocument();
         xml.close();
     }
@@ -93,11 +102,23 @@ final class JunitXml {
         xml.writeAttribute(
                 "type", result.status().getCode() + ": " + result.reason().getCode());
         xml.writeAttribute("message", result.message());
+        xml.writeCharacters(formatCauses(cause -> cause.requirements().contains(result.id())
+                || cause.consequences().contains(result.reason())));
         xml.writeCharacters("Findings shown: " + result.findings().size() + " of " + result.findingCount());
         for (Finding finding : result.findings()) {
-            xml.writeCharacters("\n" + finding.message() + " Records: " + finding.records());
+            xml.writeCharacters("\n%s: %s Records: %s"
+                    .formatted(Objects.requireNonNullElse(finding.id(), "-"), finding.message(), finding.records()));
         }
         xml.writeEndElement();
+    }
+
+    /** A CI system may show one test case alone, so each says whether there was a duplicate. */
+    private String formatCauses(Predicate<Cause> isSelected) {
+        List<Cause> causes = diagnosis.causes();
+        return IntStream.range(0, causes.size())
+                .filter(index -> isSelected.test(causes.get(index)))
+                .mapToObj(index -> CauseText.formatCause(causes, index))
+                .collect(Collectors.joining("", diagnosis.duplicates().message() + "\n", ""));
     }
 
     private void startElement(String name) throws XMLStreamException {

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 
 /** The PEM text of keys and certificates. The JDK's own encoder is a preview API in Java 25. */
 final class Pem {
+    private static final long MAX_FILE_BYTES = 64 << 20;
     private static final Base64.Encoder ENCODER = Base64.getMimeEncoder(64, new byte[] {'\n'});
 
     private Pem() {}
@@ -22,6 +23,10 @@ final class Pem {
     static byte[] readBlock(Path file, String label) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new InvalidInputException(file + ": no such file");
+        }
+        if (Files.size(file) > MAX_FILE_BYTES) {
+            throw new InvalidInputException("%s: has %s bytes, but a PEM file of effectcert has at most %s"
+                    .formatted(file, Files.size(file), MAX_FILE_BYTES));
         }
         Matcher block = Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END")
                 .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));

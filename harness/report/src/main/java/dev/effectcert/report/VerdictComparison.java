@@ -14,7 +14,7 @@ import java.util.Set;
 
 /** Compares a stored verdict with the one that today's rules give for its evidence. Prose is never compared. */
 public final class VerdictComparison {
-    private static final List<String> PROSE_FIELDS = List.of("summary", "message");
+    private static final List<String> PROSE_FIELDS = List.of("summary", "message", "diagnosis");
     private static final Set<String> RULE_INDEPENDENT_FIELDS = Set.of(
             "guarantee", "runId", "engine", "harnessVersion", "profile", "seed", "buildDigest", "evidenceDigest");
 

@@ -96,7 +96,7 @@ class RunOutputTest {
                 SampleRun.COMMANDS);
 
         assertThat(Files.readString(directory.resolve("report.html")))
-                .contains("shown: 5 of ", "later records are not shown", "mark repeat")
+                .contains("Findings shown: 8.", "later records are not shown", "mark repeat")
                 .hasSizeLessThan(1_000_000);
     }
 
@@ -150,7 +150,7 @@ class RunOutputTest {
         assertThat(Profiles.load(directory.resolve("profile.yaml").toString())).isEqualTo(profile);
         assertThat(directory.resolve("report.html"))
                 .content()
-                .contains("--profile out/profile.yaml --seed 7", "No certificate was issued", "<h2>Cause</h2>")
+                .contains("--profile out/profile.yaml --seed 7", "No certificate was issued", "Cause 1 of ")
                 .doesNotContain("effectcert verify");
         assertThat(directory.resolve("junit.xml")).content().contains("<testsuite");
         assertThat(directory.resolve("verdict.json")).content().contains("\"published\" : false");

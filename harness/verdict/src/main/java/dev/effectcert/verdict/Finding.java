@@ -1,6 +1,7 @@
 package dev.effectcert.verdict;
 
 import dev.effectcert.evidence.event.RecordId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,6 +64,15 @@ public record Finding(
         List<Finding> listed = findings.limit(MAX_LISTED_COUNT).toList();
         return IntStream.range(0, listed.size())
                 .mapToObj(index -> listed.get(index).withId(prefix + (index + 1)))
+                .toList();
+    }
+
+    /** Lists each finding of {@code rows} once, in the order of the ids. */
+    public static List<Finding> listDistinctFindings(List<RequirementResult> rows) {
+        return rows.stream()
+                .flatMap(row -> row.findings().stream())
+                .distinct()
+                .sorted(Comparator.comparing(Finding::reason))
                 .toList();
     }
 

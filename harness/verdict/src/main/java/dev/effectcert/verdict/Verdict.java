@@ -1,5 +1,6 @@
 package dev.effectcert.verdict;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code verdict.json}.
  *
  * @param rulesVersion the rules that judged the evidence
- * @param summary one sentence that gives the outcome, the guarantee and the cause
+ * @param summary one line that gives the outcome, the guarantee and the causes
  * @param certifying false if the profile is weaker than {@code certification}
  * @param profile the profile's name
  * @param experiments those that the listed findings name, by id; null if there are none
@@ -174,6 +175,12 @@ public record Verdict(
                 labStalls,
                 programs,
                 new RunTimings(totalMs, quietWindowMs, Math.max(0, totalMs - quietWindowMs)));
+    }
+
+    /** {@code verdict.json} contains the result, but it is never read from there, so a verdict of any release has one. */
+    @JsonProperty(value = "diagnosis", access = JsonProperty.Access.READ_ONLY)
+    public Diagnosis diagnoseResults() {
+        return Diagnosis.diagnoseResults(requirements, coverage);
     }
 
     public Optional<Experiment> findExperiment(Finding finding) {

@@ -90,7 +90,8 @@ class ClosingTest {
     void shouldBlameTheEngineIfTheClosingWorkflowDoesNotComplete() {
         addEvents(closingMs, listClosingEvents().subList(0, 2));
 
-        assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET));
+        assertThat(history.judgeReasons())
+                .isEqualTo(Map.of(Requirement.BOUNDED_REDELIVERY, Reason.ENGINE_UNRESPONSIVE));
     }
 
     @Test
@@ -150,7 +151,8 @@ class ClosingTest {
         PlannedWorkflow first = ((WorkflowDeclared) listClosingEvents().getFirst()).workflow();
         addEvents(closingMs, CellScript.listClosingEvents(history.plan, createWorkflow(first.index())));
 
-        assertThat(history.judgeReasons()).isEqualTo(Map.of(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET));
+        assertThat(history.judgeReasons())
+                .isEqualTo(Map.of(Requirement.BOUNDED_REDELIVERY, Reason.ENGINE_UNRESPONSIVE));
     }
 
     /** The seal follows the closing workflow by the horizon, which makes up for no longer a wait. */

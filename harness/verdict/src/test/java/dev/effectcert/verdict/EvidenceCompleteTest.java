@@ -156,7 +156,7 @@ class EvidenceCompleteTest {
                 .containsOnly(ENGINE_NOT_STARTED);
         assertThat(verdict.getResult(NO_LOST_EFFECT).findings())
                 .extracting(Finding::message)
-                .containsExactly("Agent 1 abandoned the hosts phase: host 4 exited with code 127");
+                .containsExactly("Agent 1 abandoned the hosts phase: host 4 exited\nwith code 127");
     }
 
     @Test

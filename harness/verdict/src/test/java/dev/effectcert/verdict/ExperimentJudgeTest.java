@@ -371,7 +371,7 @@ class ExperimentJudgeTest {
         assertThat(history.judgeReasons()).isEmpty();
 
         cell.addEvents(new CellStopped("host 0 did not restart"));
-        assertReason(Requirement.BOUNDED_REDELIVERY, Reason.NEVER_QUIET);
+        assertReason(Requirement.BOUNDED_REDELIVERY, Reason.PROCESS_FAILED);
     }
 
     @Test

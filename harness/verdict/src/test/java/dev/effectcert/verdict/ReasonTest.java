@@ -19,6 +19,7 @@ import static dev.effectcert.verdict.Reason.CONTROL_NOT_DELIVERED;
 import static dev.effectcert.verdict.Reason.CONTROL_RACE_MISSED;
 import static dev.effectcert.verdict.Reason.ENDLESS_REDELIVERY;
 import static dev.effectcert.verdict.Reason.ENGINE_NOT_STARTED;
+import static dev.effectcert.verdict.Reason.ENGINE_UNRESPONSIVE;
 import static dev.effectcert.verdict.Reason.EVIDENCE_INCOMPLETE;
 import static dev.effectcert.verdict.Reason.EXECUTION_ID_REUSED;
 import static dev.effectcert.verdict.Reason.EXPLAINED_REPEAT;
@@ -104,7 +105,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -138,6 +138,7 @@ class ReasonTest {
                 "CLAIMS_AHEAD_NOT_OBSERVED",
                 "EXPERIMENT_DISTURBED",
                 "EXPERIMENT_NOT_LANDED",
+                "PROCESS_FAILED",
                 "NOT_JUDGED",
                 "NOT_REPLAYED",
                 "EXPLAINED_REPEAT",
@@ -157,9 +158,12 @@ class ReasonTest {
         assertThat(cause.message()).endsWith(reason.getAdvice());
         assertThat(cause.findings().getFirst().reason()).isEqualTo(reason);
         assertThat(verdict.summary())
-                .contains(cause.id().getCode() + " is "
-                        + reason.getStatus().name().toLowerCase(Locale.ROOT))
+                .contains(
+                        reason.getStatus() == Status.UNMET
+                                ? cause.id().getCode() + " is unmet"
+                                : reason.getParty().getDescription())
                 .containsIgnoringCase(reason.getDescription());
+        assertThat(verdict.diagnoseResults().causes().getFirst().reason()).isEqualTo(reason);
         assertThat(verdict.outcome().getExitCode())
                 .isEqualTo(Map.of(Status.UNMET, 1, Status.UNOBSERVABLE, 2, Status.RUNNER_BLOCKED, 3)
                         .get(reason.getStatus()));
@@ -262,6 +266,8 @@ class ReasonTest {
             case RACE_OUTLASTED_LEASE -> repeatRacedStepsAfterHold();
             case TOO_FEW_RACES -> history.removeEvents(Dispatched.class, _ -> true);
             case NEVER_QUIET ->
+                resendLoadStep(10, QUIET_MS + 15_050).addEvents(QUIET_MS + 15_100, 0, new DrainDeadlinePassed());
+            case ENGINE_UNRESPONSIVE ->
                 history.addEvents(QUIET_MS - 1, 0, new HostExited(A, 1, false))
                         .addEvents(QUIET_MS, 0, new DrainDeadlinePassed());
             case WORKFLOW_UNFINISHED -> history.removeEvents(WorkflowCompleted.class, event -> event.workflow() == 60);
@@ -288,6 +294,7 @@ class ReasonTest {
                     SESSION_TIMEOUT_NOT_OBSERVED,
                     CLAIMS_AHEAD_NOT_OBSERVED,
                     EXPERIMENT_DISTURBED,
+                    PROCESS_FAILED,
                     EXPERIMENT_NOT_LANDED,
                     NOT_JUDGED,
                     NOT_REPLAYED,

@@ -9,6 +9,7 @@ import static dev.effectcert.verdict.History.REMOTE;
 import static dev.effectcert.verdict.History.RESTARTED_A;
 import static dev.effectcert.verdict.History.SEAL_MS;
 import static dev.effectcert.verdict.Reason.ENDLESS_REDELIVERY;
+import static dev.effectcert.verdict.Reason.ENGINE_UNRESPONSIVE;
 import static dev.effectcert.verdict.Reason.HORIZON_EXCEEDED;
 import static dev.effectcert.verdict.Reason.NEVER_QUIET;
 import static dev.effectcert.verdict.Reason.QUIET_NOT_OBSERVED;
@@ -217,7 +218,9 @@ class RedeliveryTest {
         exited.get()
                 .addEvent(SEAL_MS - 5999, new HostReady(new Sender(3, 2)))
                 .assertReasons(BOUNDED_REDELIVERY, QUIET_NOT_OBSERVED);
-        exited.get().addEvent(QUIET_MS, new DrainDeadlinePassed()).assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
+        exited.get()
+                .addEvent(QUIET_MS, new DrainDeadlinePassed())
+                .assertReasons(BOUNDED_REDELIVERY, ENGINE_UNRESPONSIVE);
     }
 
     @Test
@@ -233,8 +236,10 @@ class RedeliveryTest {
                 .assertReasons(BOUNDED_REDELIVERY, HORIZON_EXCEEDED, NEVER_QUIET);
         missed.get()
                 .addEvent(deadlineMs - 50, new HostExited(B, 1, false))
-                .assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
-        missed.get().addEvent(QUIET_MS, new ServiceExited("store", 1)).assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
+                .assertReasons(BOUNDED_REDELIVERY, ENGINE_UNRESPONSIVE);
+        missed.get()
+                .addEvent(QUIET_MS, new ServiceExited("store", 1))
+                .assertReasons(BOUNDED_REDELIVERY, ENGINE_UNRESPONSIVE);
     }
 
     @ParameterizedTest
@@ -279,7 +284,7 @@ class RedeliveryTest {
         Supplier<StepScript> hung = () -> scriptCompletedStep()
                 .addEvent(deadlineMs, new DrainDeadlinePassed())
                 .addEvent(deadlineMs - 100, new HostStalled(B, 6_000_000_000L));
-        hung.get().assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
+        hung.get().assertReasons(BOUNDED_REDELIVERY, ENGINE_UNRESPONSIVE);
         hung.get()
                 .addEvent(deadlineMs - 100, new AgentStalled(6_000_000_000L))
                 .assertReasons(BOUNDED_REDELIVERY, QUIET_NOT_OBSERVED);
@@ -291,7 +296,7 @@ class RedeliveryTest {
         scriptCompletedStep()
                 .addEvent(deadlineMs, new DrainDeadlinePassed())
                 .addEvent(deadlineMs - 100, new HostStalled(B, 1_900_000_000L))
-                .assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
+                .assertReasons(BOUNDED_REDELIVERY, ENGINE_UNRESPONSIVE);
     }
 
     @Test
@@ -304,7 +309,7 @@ class RedeliveryTest {
                 .assertReasons(BOUNDED_REDELIVERY, QUIET_NOT_OBSERVED);
         stopped.get()
                 .addEvent(deadlineMs + 100, new HostStalled(B, 6_000_000_000L))
-                .assertReasons(BOUNDED_REDELIVERY, NEVER_QUIET);
+                .assertReasons(BOUNDED_REDELIVERY, ENGINE_UNRESPONSIVE);
     }
 
     @Test

@@ -71,7 +71,7 @@ class SealedCellTest {
 
         startSingle(run.addCell()).addEvents(STOP);
         assertThat(run.judgeRun().getResult(Requirement.BOUNDED_REDELIVERY).reason())
-                .isEqualTo(Reason.NEVER_QUIET);
+                .isEqualTo(Reason.PROCESS_FAILED);
     }
 
     @Test

@@ -2,7 +2,9 @@ package dev.effectcert.cli.offline;
 
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.report.Certificate;
+import dev.effectcert.report.VerificationKey;
 import dev.effectcert.report.text.Formats;
+import dev.effectcert.report.text.VerdictText;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
 import java.util.ArrayList;
@@ -12,16 +14,26 @@ import java.util.List;
 final class CertificateText {
     private CertificateText() {}
 
-    static List<String> describeCertificate(Certificate certificate) {
+    static List<String> describeCertificate(Certificate certificate, VerificationKey key) {
         RunDescription run = certificate.run();
+        String version = run.manifest().version();
         List<String> lines = new ArrayList<>();
-        lines.add("Verified: the given key signed this certificate, and it is unaltered.");
-        lines.add("Not checked: the evidence, the judgment of it, and that a build you hold has this digest.");
-        lines.add("Outcome:  " + Formats.formatConstant(certificate.outcome()) + ". " + describeStatus(certificate));
-        lines.add("Engine:   %s, guarantee %s"
+        lines.add(describeStatus(certificate));
+        lines.add("Checked:  that the key " + key.getFingerprint() + " signed exactly the statements below.");
+        lines.add("Not checked: who owns that key, the evidence and its judgment, that your build has the digest below,"
+                + " and whether another run of this build failed. The lab can tell you the last.");
+        lines.add("");
+        lines.add("Outcome:  " + certificate.outcome().getCode());
+        lines.add("Engine:   %s%s, guarantee %s"
                 .formatted(
                         run.manifest().name(),
+                        version == null ? "" : " " + version,
                         Formats.formatConstant(run.manifest().guarantee())));
+        if (certificate.certifiesBuild()) {
+            lines.add("Promise:  " + VerdictText.describePromise(run.manifest()));
+            lines.add("The receiver's duty: "
+                    + VerdictText.describeReceiverDuty(run.manifest().guarantee()));
+        }
         lines.add("Build:    " + run.buildDigest());
         if (run.upgradeFrom() != null) {
             lines.add("Upgrade:  from " + run.upgradeFrom().buildDigest());
@@ -42,18 +54,23 @@ final class CertificateText {
         }
         lines.add("Not tested:");
         certificate.exclusions().forEach(exclusion -> lines.add("  " + exclusion));
-        return lines;
+        // A line break in a name would let the engine's team add a line of its own.
+        return lines.stream().map(line -> line.replaceAll("\\R", " ")).toList();
     }
 
     private static String describeStatus(Certificate certificate) {
+        if (certificate.certifiesBuild()) {
+            return "CERTIFIED: the signature is valid, and the build passed a certifying run.";
+        }
+        String cause;
         if (certificate.outcome() != Outcome.PASS) {
-            return "The build is NOT CERTIFIED.";
+            cause = "the run's outcome is " + certificate.outcome().getCode();
+        } else if (certificate.certifying()) {
+            cause = "the build passed under rules version %s, and today's is %s"
+                    .formatted(certificate.rulesVersion(), Verdict.RULES_VERSION);
+        } else {
+            cause = "the run that passed was weaker than the profile certification";
         }
-        if (!certificate.certifying()) {
-            return "The run is not certifying, so the build is NOT CERTIFIED.";
-        }
-        return certificate.rulesVersion() < Verdict.RULES_VERSION
-                ? "NO LONGER CERTIFYING: today's rules have version " + Verdict.RULES_VERSION + "."
-                : "The run is certifying. Only the lab knows whether a later run of this build failed.";
+        return "NOT CERTIFIED: the signature is valid, but " + cause + ".";
     }
 }

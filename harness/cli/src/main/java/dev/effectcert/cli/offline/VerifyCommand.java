@@ -5,6 +5,7 @@ import dev.effectcert.cli.common.Installation;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.UnsupportedVersionException;
+import dev.effectcert.report.Certificate;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.report.SignedCertificate;
 import dev.effectcert.report.VerificationKey;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "verify",
         description =
-                "Checks a run's signature and evidence offline, and judges it again; or checks only the signature of a certificate.signed. Exits 0 if all is intact and the given key signed it, whatever the outcome; 1 if not; 2 if it needs a newer harness version.")
+                "Checks a run's signature and evidence offline, and judges it again; or checks only the signature of a certificate.signed. Exits 0 if all is intact and the given key signed it; 1 if not; 2 if it needs a newer harness version, or if a certificate.signed certifies no build. For a directory, the outcome does not matter.")
 public final class VerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "PATH", description = "The output directory of a run, or its file certificate.signed.")
     Path path = Path.of("");
@@ -42,6 +43,9 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (Files.notExists(path)) {
+            throw new InvalidInputException(path + ": no such directory or file");
+        }
         return Files.isRegularFile(path) ? verifyCertificate() : verifyDirectory();
     }
 
@@ -52,10 +56,10 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         VerificationKey key = VerificationKey.load(publicKeyFile);
         try {
-            CertificateText.describeCertificate(SignedCertificate.readVerified(path, key))
-                    .forEach(VerifyCommand::printLine);
-            printLine("Key:      " + key.getFingerprint());
-            return ExitCodes.PASS;
+            Certificate certificate = SignedCertificate.readVerified(path, key);
+            CertificateText.describeCertificate(certificate, key).forEach(VerifyCommand::printLine);
+            // A customer's script must not take the authentic record of a failed run for a certificate.
+            return certificate.certifiesBuild() ? ExitCodes.PASS : ExitCodes.BLOCKED;
         } catch (UnsupportedVersionException e) {
             printLine("NOT SUPPORTED: the signature is valid, but " + e.getMessage());
             return ExitCodes.BLOCKED;

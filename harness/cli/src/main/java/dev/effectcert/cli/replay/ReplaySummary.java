@@ -1,6 +1,7 @@
 package dev.effectcert.cli.replay;
 
 import dev.effectcert.cli.common.ExitCodes;
+import dev.effectcert.cli.terminal.RunSummary;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.evidence.bundle.Bundle;
@@ -15,7 +16,6 @@ import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.Optional;
 
 /** The text that follows one replayed experiment. */
@@ -24,11 +24,17 @@ final class ReplaySummary {
 
     static String formatSummary(RunResult result, boolean isSameBuild, Path outputDirectory) throws IOException {
         Verdict verdict = result.verdict();
-        StringBuilder text = new StringBuilder(result.describeVerdict()).append('\n');
-        Optional<Finding> finding = verdict.requirements().stream()
-                .flatMap(row -> row.findings().stream())
-                .min(Comparator.comparing(Finding::reason));
-        if (finding.isPresent()) {
+        StringBuilder text = new StringBuilder();
+        Optional<Finding> finding =
+                Finding.listDistinctFindings(verdict.requirements()).stream().findFirst();
+        if (verdict.outcome() == Outcome.BLOCKED || verdict.outcome() == Outcome.RUNNER_BLOCKED) {
+            text.append(verdict.outcome().getCode())
+                    .append(": ")
+                    .append(RunSummary.formatDiagnosis(verdict, outputDirectory));
+        } else {
+            text.append(verdict.summary()).append('\n');
+        }
+        if (verdict.outcome() == Outcome.FAIL && finding.isPresent()) {
             Bundle evidence = RunOutput.openEvidence(outputDirectory);
             FindingHistory history =
                     FindingHistory.loadHistory(evidence, CellEvidence.readCells(evidence), finding.get());

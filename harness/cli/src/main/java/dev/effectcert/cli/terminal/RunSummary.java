@@ -5,23 +5,22 @@ import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.report.text.BudgetText;
+import dev.effectcert.report.text.CauseText;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.report.text.VerdictText;
 import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.Diagnosis;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.RequirementResult;
-import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The closing text of {@code run}. */
@@ -36,10 +35,10 @@ public final class RunSummary {
         List<String> sections = new ArrayList<>(List.of(formatHeadline(result)));
         if (result.isPublished()) {
             sections.add(formatRequirements(verdict));
-            sections.addAll(explainRequirements(verdict, outputDirectory));
             sections.add(formatCounts(verdict.counts()) + formatCoverage(verdict) + formatTimings(result));
-        } else {
-            sections.add(result.formatUnpublishedCause() + "\n");
+        }
+        if (verdict.outcome() != Outcome.PASS) {
+            sections.add(formatDiagnosis(verdict, outputDirectory));
         }
         sections.add(formatPaths(outputDirectory));
         return TerminalText.escapeControls(String.join("\n", sections));
@@ -47,6 +46,12 @@ public final class RunSummary {
 
     private static String formatHeadline(RunResult result) {
         Verdict verdict = result.verdict();
+        // The paragraph of a cause may quote the same output of a process.
+        String abortCause =
+                result.abortCause() == null ? "" : result.abortCause().strip();
+        String firstLine = abortCause.lines().findFirst().orElse("");
+        boolean isQuoted = verdict.diagnoseResults().causes().stream()
+                .anyMatch(cause -> cause.example().contains(firstLine));
         return "%s: %s (engine %s, profile %s, seed %s, %s)\n%s\n%s"
                 .formatted(
                         verdict.outcome().getCode(),
@@ -58,49 +63,52 @@ public final class RunSummary {
                         verdict.summary(),
                         result.abortCause() == null
                                 ? ""
-                                : "The run was aborted: " + result.abortCause().strip() + "\n");
+                                : "The run was aborted: " + (isQuoted ? firstLine : abortCause) + "\n");
     }
 
     private static String formatRequirements(Verdict verdict) {
-        List<List<String>> rows = new ArrayList<>(List.of(List.of("REQUIREMENT", "STATUS", "REASON")));
+        List<List<String>> rows = new ArrayList<>(List.of(List.of("REQUIREMENT", "STATUS", "REASON", "FINDINGS")));
         for (RequirementResult result : verdict.requirements()) {
             rows.add(List.of(
                     result.id().getCode(),
                     result.status().getCode(),
-                    result.reason().getCode()));
+                    result.reason().getCode(),
+                    result.findingCount() == 0 ? "" : TerminalText.formatCount(result.findingCount())));
         }
         return TerminalText.formatTable(rows);
     }
 
-    /** Returns one paragraph for each reason that denies a pass, with its first finding. */
-    private static List<String> explainRequirements(Verdict verdict, Path outputDirectory) {
-        List<String> paragraphs = new ArrayList<>();
-        Set<Reason> explainedReasons = new HashSet<>();
-        if (verdict.outcome() == Outcome.FAIL) {
-            explainedReasons.add(Reason.WORK_SKIPPED);
+    /** Returns whether a duplicate was found, and a paragraph for each cause. */
+    public static String formatDiagnosis(Verdict verdict, Path outputDirectory) {
+        Diagnosis diagnosis = verdict.diagnoseResults();
+        List<Finding> findings = Finding.listDistinctFindings(verdict.requirements());
+        StringBuilder text = new StringBuilder(diagnosis.duplicates().message()).append('\n');
+        for (int index = 0; index < diagnosis.causes().size(); index++) {
+            Reason reason = diagnosis.causes().get(index).reason();
+            text.append('\n')
+                    .append(CauseText.formatCause(diagnosis.causes(), index))
+                    .append(formatCommands(
+                            findings.stream()
+                                    .filter(finding -> finding.reason() == reason)
+                                    .toList(),
+                            outputDirectory));
         }
-        for (RequirementResult result : verdict.requirements()) {
-            boolean deniesPass = result.status() != Status.MET && result.status() != Status.INAPPLICABLE;
-            if (deniesPass && explainedReasons.add(result.reason())) {
-                String example = result.findings().stream()
-                        .findFirst()
-                        .map(finding -> formatFinding(finding, result.findingCount(), outputDirectory))
-                        .orElse("");
-                paragraphs.add(result.id().getCode() + ": " + result.message() + "\n" + example);
-            }
-        }
-        return paragraphs;
+        return text.toString();
     }
 
-    private static String formatFinding(Finding finding, long findingCount, Path outputDirectory) {
-        String text = "  Finding 1 of %s: %s\n".formatted(TerminalText.formatCount(findingCount), finding.message());
-        if (finding.step() != null) {
-            text += "  History: " + RunCommands.formatExplain(outputDirectory, finding) + "\n";
-        }
-        return finding.experiment() == null
-                ? text
-                : text + "  Replay: "
-                        + RunCommands.formatCommand("replay", outputDirectory, String.valueOf(finding.id())) + "\n";
+    private static String formatCommands(List<Finding> findings, Path outputDirectory) {
+        return findings.stream()
+                        .filter(finding -> finding.step() != null)
+                        .findFirst()
+                        .map(finding -> "  History: " + RunCommands.formatExplain(outputDirectory, finding) + "\n")
+                        .orElse("")
+                + findings.stream()
+                        .filter(finding -> finding.experiment() != null)
+                        .findFirst()
+                        .map(finding -> "  Replay: "
+                                + RunCommands.formatCommand("replay", outputDirectory, String.valueOf(finding.id()))
+                                + "\n")
+                        .orElse("");
     }
 
     private static String formatCounts(Verdict.Counts counts) {

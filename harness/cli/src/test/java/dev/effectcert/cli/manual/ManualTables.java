@@ -9,6 +9,7 @@ import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.config.Durations;
 import dev.effectcert.protocol.config.YamlFiles;
+import dev.effectcert.verdict.Party;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Status;
 import java.lang.reflect.RecordComponent;
@@ -29,8 +30,10 @@ final class ManualTables {
 
     static String renderTable(String name) {
         return switch (name) {
-            case "unmet" -> renderReasonsWithAdvice(Status.UNMET);
-            case "unobservable" -> renderReasonsWithAdvice(Status.UNOBSERVABLE);
+            case "unmet" -> renderReasonsWithAdvice(streamReasons(Status.UNMET));
+            case "blocked-by-integration" -> renderBlockingReasons(Party.INTEGRATION);
+            case "blocked-by-engine" -> renderBlockingReasons(Party.ENGINE);
+            case "blocked-by-unknown" -> renderBlockingReasons(Party.UNDETERMINED);
             case "runner-blocked" -> renderReasons(Status.RUNNER_BLOCKED);
             case "met" -> renderReasons(Status.MET, Status.INAPPLICABLE);
             case "events" -> renderEvents();
@@ -46,12 +49,15 @@ final class ManualTables {
                 streamReasons(statuses).map(reason -> List.of(formatCode(reason.getCode()), reason.getDescription())));
     }
 
-    private static String renderReasonsWithAdvice(Status status) {
+    private static String renderReasonsWithAdvice(Stream<Reason> reasons) {
         return formatTable(
-                List.of("Reason", "Meaning", "What to do"),
-                streamReasons(status)
-                        .map(reason ->
-                                List.of(formatCode(reason.getCode()), reason.getDescription(), reason.getAdvice())));
+                List.of("Reason", "Meaning", "Next step"),
+                reasons.map(
+                        reason -> List.of(formatCode(reason.getCode()), reason.getDescription(), reason.getAdvice())));
+    }
+
+    private static String renderBlockingReasons(Party party) {
+        return renderReasonsWithAdvice(streamReasons(Status.UNOBSERVABLE).filter(reason -> reason.getParty() == party));
     }
 
     private static Stream<Reason> streamReasons(Status... statuses) {

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A finding with as much of its step's history as the page shows.
@@ -37,7 +38,11 @@ public record FindingView(
                 history,
                 history.insertRequests(shown),
                 events.size() - shown.size(),
-                new StepDiagram(shown, cited),
+                new StepDiagram(
+                        Stream.concat(history.causalRequests().stream(), shown.stream())
+                                .sorted(Comparator.comparingLong(StepEvent::offsetNs))
+                                .toList(),
+                        cited),
                 logLines);
     }
 

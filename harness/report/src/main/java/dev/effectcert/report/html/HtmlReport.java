@@ -9,7 +9,7 @@ import dev.effectcert.report.text.FindingHistory;
 import dev.effectcert.report.text.LogExcerpt;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Status;
@@ -41,7 +41,7 @@ public record HtmlReport(
         Verdict verdict,
         RunDescription run,
         RunCommands commands,
-        List<Section> sections,
+        List<CauseSection> sections,
         JudgedCells cells,
         @Nullable RunCharts charts,
         @Nullable Signature signature) {
@@ -49,20 +49,6 @@ public record HtmlReport(
 
     // With the limit on the events of a history, this bounds the size of the file.
     private static final int MAX_HISTORIES = 16;
-
-    /** The findings of one requirement. */
-    public record Section(RequirementResult result, List<FindingView> findings) {
-        /** Maps a sentence on each likely cause, or else on each reason, to its findings. */
-        public Map<String, List<FindingView>> groupByCause() {
-            return findings.stream()
-                    .collect(Collectors.groupingBy(
-                            view -> view.history().cause() == null
-                                    ? view.getFinding().reason().getDescription()
-                                    : view.history().cause().getTitle() + ".",
-                            LinkedHashMap::new,
-                            Collectors.toList()));
-        }
-    }
 
     public record Signature(String keyFingerprint, List<String> exclusions) {}
 
@@ -132,43 +118,49 @@ public record HtmlReport(
         return page.toString();
     }
 
-    /** Omits the requirements that only refer to {@code evidence-complete}, because their sections would be identical. */
-    private static List<RequirementResult> listResultsWithFindings(Verdict verdict) {
-        return verdict.requirements().stream()
-                .filter(result -> result.status() != Status.INAPPLICABLE
-                        && result.findings().stream()
-                                .anyMatch(finding -> finding.reason() != Reason.EVIDENCE_INCOMPLETE
-                                        || finding.step() != null
-                                        || !finding.records().isEmpty()))
-                .sorted(Comparator.comparing(RequirementResult::reason))
-                .toList();
+    /** Returns the finding whose history the top of the page shows. */
+    public Optional<FindingView> findLeadingFinding() {
+        return sections.stream()
+                .map(section -> section.findings().getFirst())
+                .filter(view ->
+                        verdict.outcome() == Outcome.FAIL || !view.events().isEmpty())
+                .findFirst();
     }
 
-    private static List<Section> createSections(Verdict verdict, List<FindingView> views) {
+    /** Returns the id of the section that has the findings of {@code result}'s reason. */
+    public Optional<String> findSectionId(RequirementResult result) {
+        return sections.stream()
+                .filter(section -> section.hasReason(result.reason()))
+                .map(section -> section.cause().reason().getCode())
+                .findFirst();
+    }
+
+    private static List<CauseSection> createSections(Verdict verdict, List<FindingView> views) {
         Map<Finding, FindingView> viewsByFinding =
                 views.stream().collect(Collectors.toMap(FindingView::getFinding, Function.identity()));
-        return listResultsWithFindings(verdict).stream()
-                .map(result -> new Section(
-                        result,
-                        result.findings().stream()
-                                .map(finding -> viewsByFinding.getOrDefault(
-                                        finding,
-                                        FindingView.create(FindingHistory.createWithoutStep(finding), List.of())))
-                                .toList()))
+        List<FindingView> allViews = Finding.listDistinctFindings(verdict.requirements()).stream()
+                .map(finding -> viewsByFinding.getOrDefault(
+                        finding, FindingView.create(FindingHistory.createWithoutStep(finding), List.of())))
+                .toList();
+        return verdict.diagnoseResults().causes().stream()
+                .map(cause -> CauseSection.create(cause, allViews))
+                .filter(section -> !section.findings().isEmpty())
                 .toList();
     }
 
-    /** Chooses the findings that get a history: the first of every requirement, then the second, and so on. */
+    /** Chooses the findings that get a history: the first of every reason, then the second, and so on. */
     private static List<Finding> selectFindings(Verdict verdict) {
         record Candidate(Finding finding, int rank) {}
-        return listResultsWithFindings(verdict).stream()
-                .flatMap(result -> result.findings().stream()
-                        .filter(finding -> finding.step() != null)
-                        .map(finding -> new Candidate(finding, result.findings().indexOf(finding))))
+        return Finding.listDistinctFindings(verdict.requirements()).stream()
+                .filter(finding -> finding.step() != null)
+                .collect(Collectors.groupingBy(Finding::reason, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(
+                        findings -> findings.stream().map(finding -> new Candidate(finding, findings.indexOf(finding))))
                 .sorted(Comparator.comparingInt(Candidate::rank))
                 .limit(MAX_HISTORIES)
                 .map(Candidate::finding)
-                .distinct()
                 .toList();
     }
 }

@@ -82,7 +82,7 @@ public final class CellHistories {
     }
 
     /** Describes the requests about {@code workflow}, with times since {@code startNs}. */
-    static List<StepEvent> describeRequests(CellEvidence cell, int workflow, long startNs) {
+    static List<StoreRequest> describeRequests(CellEvidence cell, int workflow, long startNs) {
         return cell.getRecords().stream()
                 .flatMap(
                         record -> record.event() instanceof RequestsObserved observed && observed.workflow() == workflow
@@ -91,7 +91,7 @@ public final class CellHistories {
                 .toList();
     }
 
-    private static StepEvent describeRequest(EvidenceRecord record, ObservedRequest request, long startNs) {
+    static StoreRequest describeRequest(EvidenceRecord record, ObservedRequest request, long startNs) {
         String repetition = request.count() == 1
                 ? ""
                 : " %s times until %s".formatted(request.count(), Formats.formatNanos(request.lastTimeNs() - startNs));
@@ -102,13 +102,15 @@ public final class CellHistories {
             case MISSING -> ", which got no reply";
             case UNCLASSIFIED -> "";
         };
-        return new StepEvent(
-                new StepHistory.Entry(record, request.firstTimeNs(), 0),
-                request.firstTimeNs() - startNs,
-                List.of(request.host()),
-                StepEvent.Kind.REQUEST,
-                "request",
-                "sent " + Formats.quoteText(request.shape()) + repetition + reply);
+        return new StoreRequest(
+                request,
+                new StepEvent(
+                        new StepHistory.Entry(record, request.firstTimeNs(), 0),
+                        request.firstTimeNs() - startNs,
+                        List.of(request.host()),
+                        StepEvent.Kind.REQUEST,
+                        "request",
+                        "sent " + Formats.quoteText(request.shape()) + repetition + reply));
     }
 
     /** Describes the records of {@code attempt}, with those of every gated step. */

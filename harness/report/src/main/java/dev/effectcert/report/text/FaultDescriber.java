@@ -100,17 +100,18 @@ final class FaultDescriber {
                         Kind.FAULT,
                         "stall",
                         "showed no sign of running for " + formatNanos(stall.durationNs()));
+            // A busy machine has dozens of these, which would hide the repeat in a diagram.
             case ServiceDelayed delay ->
                 new EventText(
                         delay.sender(),
-                        Kind.FAULT,
+                        Kind.DETAIL,
                         "slow service",
                         "waited for a reply to " + Messages.quoteId(delay.request()) + " for "
                                 + formatNanos(delay.durationNs()));
             case StatusDelayed delay ->
                 new EventText(
                         delay.sender(),
-                        Kind.FAULT,
+                        Kind.DETAIL,
                         "slow status",
                         "took " + formatNanos(delay.durationNs()) + " to answer a status request");
             case RequestsProfiled profile ->

@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param plannedStep one sentence on the step; empty, like {@code events}, unless the finding is about an engine's step
  * @param workflowId empty outside a cell, like {@code requests}
  * @param requests what the hosts asked their services and peers about the workflow
+ * @param causalRequests those of {@code requests} that led to a repeat, with numbered labels
  * @param story the events in one sentence, or empty
  * @param task that of the events; null for an earlier release
  */
@@ -36,11 +39,12 @@ public record FindingHistory(
         String workflowId,
         List<StepEvent> events,
         List<StepEvent> requests,
+        List<StepEvent> causalRequests,
         String story,
         @Nullable LikelyCause cause,
         @Nullable Integer task) {
     public static FindingHistory createWithoutStep(Finding finding) {
-        return new FindingHistory(finding, "", "", List.of(), List.of(), "", null, finding.task());
+        return new FindingHistory(finding, "", "", List.of(), List.of(), List.of(), "", null, finding.task());
     }
 
     public static FindingHistory loadHistory(EvidenceSource run, List<CellEvidence> cells, Finding finding) {
@@ -93,38 +97,64 @@ public record FindingHistory(
     }
 
     public static FindingHistory describeHistory(Finding finding, Plan plan, String plannedStep, StepHistory history) {
-        List<StepEvent> events = StepDescriber.describeHistory(plan, history);
-        return new FindingHistory(
+        return diagnoseEvents(
                 finding,
+                plan,
                 plannedStep,
+                StepDescriber.describeHistory(plan, history),
                 "",
-                events,
                 List.of(),
-                StepNarrator.narrateHistory(plan, events),
-                LikelyCause.inferCause(finding.reason(), plan, history.step(), events)
-                        .orElse(null),
                 finding.task());
     }
 
+    static FindingHistory diagnoseEvents(
+            Finding finding,
+            Plan plan,
+            String plannedStep,
+            List<StepEvent> events,
+            String workflowId,
+            List<StoreRequest> requests,
+            @Nullable Integer task) {
+        LikelyCause cause = LikelyCause.inferCause(
+                        finding.reason(), plan, Objects.requireNonNull(finding.step()), events, requests)
+                .orElse(null);
+        Map<StoreRequest, StepEvent> causalRequests = RepeatHistory.findRepeat(finding.reason(), plan, events)
+                .map(repeat -> new CausalRequests(repeat, requests).numberRequests(cause))
+                .orElse(Map.of());
+        return new FindingHistory(
+                finding,
+                plannedStep,
+                workflowId,
+                events,
+                requests.stream()
+                        .map(request -> Optional.ofNullable(causalRequests.get(request))
+                                .map(FindingHistory::appendLabel)
+                                .orElse(request.event()))
+                        .toList(),
+                List.copyOf(causalRequests.values()),
+                StepNarrator.narrateHistory(plan, events),
+                cause,
+                task);
+    }
+
+    private static StepEvent appendLabel(StepEvent request) {
+        return request.withLabel(request.label(), "%s (%s)".formatted(request.description(), request.label()));
+    }
+
     private static FindingHistory describeCellHistory(Finding finding, CellEvidence cell, int step) {
-        FindingHistory history = describeHistory(
+        List<StepEvent> events = StepDescriber.describeHistory(
+                cell.getPlan(), CellHistories.selectHistory(cell, step, finding.records()));
+        int workflow = cell.getPlan().getWorkflowOfStep(step).index();
+        return diagnoseEvents(
                 finding,
                 cell.getPlan(),
                 CellHistories.describeStep(cell, step),
-                CellHistories.selectHistory(cell, step, finding.records()));
-        int workflow = cell.getPlan().getWorkflowOfStep(step).index();
-        List<StepEvent> requests = history.events.isEmpty()
-                ? List.of()
-                : CellHistories.describeRequests(
-                        cell, workflow, history.events.getFirst().entry().timeNs());
-        return new FindingHistory(
-                finding,
-                history.plannedStep,
+                events,
                 cell.getWorkflowId(workflow),
-                history.events,
-                requests,
-                history.story,
-                history.cause,
+                events.isEmpty()
+                        ? List.of()
+                        : CellHistories.describeRequests(
+                                cell, workflow, events.getFirst().entry().timeNs()),
                 cell.findTaskNumber());
     }
 
@@ -163,6 +193,11 @@ public record FindingHistory(
     public String formatSummary() {
         return "%s (%s): %s\n".formatted(finding.id(), finding.reason().getCode(), finding.message())
                 + (story.isEmpty() ? "" : story + "\n")
-                + (cause == null ? "" : "Likely cause: %s. %s\n".formatted(cause.getTitle(), cause.getAdvice()));
+                + (cause == null ? "" : "Likely cause: %s. %s\n".formatted(cause.getTitle(), cause.getAdvice()))
+                + causalRequests.stream()
+                        .map(request -> "  %s: %s %s\n"
+                                .formatted(request.formatTime(), request.formatActor(), request.description()))
+                        .collect(Collectors.joining(
+                                "", causalRequests.isEmpty() ? "" : "The requests that led to the repeat:\n", ""));
     }
 }

@@ -18,6 +18,9 @@ public enum LikelyCause {
     NON_ATOMIC_TAKEOVER(
             "One lost execution was replaced more than once",
             "Make the takeover or the requeue conditional on the expired lease that it read, so that only one rescuer succeeds."),
+    STALE_OWNER_WRITE(
+            "A late write of an owner whose claim had expired took the step from its successor",
+            "Make each write that fails, releases, requeues or completes a step conditional on the writer's own claim, such as its attempt number, and not only on the step's state."),
     STORE_LOST_DATA(
             "After its crash, the store had no record of a step that had run",
             "Make the service persist claims, deliveries and completions before it replies."),
@@ -142,9 +145,10 @@ public enum LikelyCause {
     }
 
     /** {@code events} is the history of {@code step}, which has a finding of {@code reason}. */
-    static Optional<LikelyCause> inferCause(Reason reason, Plan plan, int step, List<StepEvent> events) {
+    static Optional<LikelyCause> inferCause(
+            Reason reason, Plan plan, int step, List<StepEvent> events, List<StoreRequest> requests) {
         if (reason != Reason.LOST_EFFECT) {
-            return RepeatDiagnosis.findCause(reason, plan, step, events);
+            return RepeatDiagnosis.findCause(reason, plan, step, events, requests);
         }
         if (events.stream().anyMatch(event -> event.getEvent() instanceof AttemptRefused)) {
             return Optional.of(REFUSAL_IGNORED);

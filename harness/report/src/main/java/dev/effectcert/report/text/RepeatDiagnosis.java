@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 /** Infers the {@link LikelyCause} of a repeat. The rules run from the most specific evidence to the least. */
 final class RepeatDiagnosis {
     private final RepeatHistory history;
+    private final CausalRequests requests;
     private final boolean excusesLosses;
     private final PlannedWorkflow workflow;
     private final int stepIndex;
@@ -39,7 +40,8 @@ final class RepeatDiagnosis {
     private final List<Injection> injections;
     private final boolean isAfterCompletion;
 
-    private RepeatDiagnosis(RepeatHistory history, int step, boolean excusesLosses) {
+    private RepeatDiagnosis(RepeatHistory history, List<StoreRequest> requests, int step, boolean excusesLosses) {
+        this.requests = new CausalRequests(history, requests);
         this.history = history;
         this.excusesLosses = excusesLosses;
         workflow = history.plan().getWorkflowOfStep(step);
@@ -52,16 +54,12 @@ final class RepeatDiagnosis {
     }
 
     /** Returns nothing unless {@code reason} is a forbidden repeat of {@code step}, of which {@code events} is the history. */
-    static Optional<LikelyCause> findCause(Reason reason, Plan plan, int step, List<StepEvent> events) {
-        List<StepExecution> executions = StepExecution.listExecutions(
-                events.stream().map(StepEvent::getEvent).toList());
-        if (executions.size() < 2 || (reason != Reason.REPEATED_EFFECT && reason != Reason.UNJUSTIFIED_REPEAT)) {
-            return Optional.empty();
-        }
-        // Losses excuse the earlier repeats first.
-        int index = reason == Reason.REPEATED_EFFECT ? 1 : executions.size() - 1;
-        RepeatHistory history = new RepeatHistory(plan, events, executions.get(index - 1), executions.get(index));
-        return Optional.of(new RepeatDiagnosis(history, step, reason == Reason.UNJUSTIFIED_REPEAT).inferCause());
+    static Optional<LikelyCause> findCause(
+            Reason reason, Plan plan, int step, List<StepEvent> events, List<StoreRequest> requests) {
+        return RepeatHistory.findRepeat(reason, plan, events)
+                .filter(_ -> reason == Reason.REPEATED_EFFECT || reason == Reason.UNJUSTIFIED_REPEAT)
+                .map(history ->
+                        new RepeatDiagnosis(history, requests, step, reason == Reason.UNJUSTIFIED_REPEAT).inferCause());
     }
 
     private LikelyCause inferCause() {
@@ -80,6 +78,7 @@ final class RepeatDiagnosis {
                         .flatMap(injection -> explainByAction(injection.action()).stream())
                         .findFirst())
                 .or(this::explainByWait)
+                .or(this::explainByStaleRequest)
                 .or(this::explainByRival)
                 .or(this::explainByCrashOrStop)
                 .or(this::explainByHold)
@@ -154,6 +153,16 @@ final class RepeatDiagnosis {
         return history.findLastIndex(ExperimentStarted.class) > completionIndex
                 ? Optional.of(LikelyCause.SETTLED_STEP_RERUN)
                 : Optional.empty();
+    }
+
+    private Optional<LikelyCause> explainByStaleRequest() {
+        // A resubmission, or a fault of the successor, would explain the repeat by itself.
+        boolean hasOtherCause = history.isBetweenStarts(event -> event.getEvent() instanceof WorkflowSubmitted
+                || event.getEvent() instanceof FaultStarted
+                || history.startsHold(event));
+        return hasOtherCause || requests.listStaleRequests().isEmpty()
+                ? Optional.empty()
+                : Optional.of(LikelyCause.STALE_OWNER_WRITE);
     }
 
     /** These causes need no fault on the owner. */

@@ -11,6 +11,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.verdict.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,17 @@ import java.util.stream.Stream;
 
 /** Answers what happened to a step before {@code repeat} started, and since {@code previous} did. */
 record RepeatHistory(Plan plan, List<StepEvent> events, StepExecution previous, StepExecution repeat) {
+    /** Returns nothing unless {@code events} has the repeat that a finding of {@code reason} is about. */
+    static Optional<RepeatHistory> findRepeat(Reason reason, Plan plan, List<StepEvent> events) {
+        List<StepExecution> executions = StepExecution.listExecutions(
+                events.stream().map(StepEvent::getEvent).toList());
+        // Losses excuse the earlier repeats first.
+        int index = reason == Reason.REPEATED_EFFECT ? 1 : executions.size() - 1;
+        return executions.size() < 2
+                ? Optional.empty()
+                : Optional.of(new RepeatHistory(plan, events, executions.get(index - 1), executions.get(index)));
+    }
+
     Optional<Experiment> findExperiment() {
         int index = findLastIndex(ExperimentStarted.class);
         return index < 0
@@ -92,7 +104,11 @@ record RepeatHistory(Plan plan, List<StepEvent> events, StepExecution previous, 
 
     /** Searches the events before the repeat started, and returns -1 if none matches. */
     int findLastIndex(Predicate<StepEvent> condition) {
-        return IntStream.range(0, repeat.startIndex())
+        return findLastIndex(condition, repeat.startIndex());
+    }
+
+    int findLastIndex(Predicate<StepEvent> condition, int endIndex) {
+        return IntStream.range(0, endIndex)
                 .filter(index -> condition.test(events.get(index)))
                 .max()
                 .orElse(-1);

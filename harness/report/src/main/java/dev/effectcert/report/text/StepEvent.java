@@ -33,7 +33,7 @@ public record StepEvent(
     public enum Kind {
         /** Listed, but left out of diagrams. */
         DETAIL,
-        /** A request to a service or a peer, which is only listed too. */
+        /** A request to a service or a peer, which is drawn only if it led to a repeat. */
         REQUEST,
         NEUTRAL,
         CLAIM,
@@ -41,6 +41,10 @@ public record StepEvent(
         RETRY,
         REPEAT,
         FAULT
+    }
+
+    StepEvent withLabel(String newLabel, String newDescription) {
+        return new StepEvent(entry, offsetNs, hosts, kind, newLabel, newDescription, count);
     }
 
     public RecordId getId() {

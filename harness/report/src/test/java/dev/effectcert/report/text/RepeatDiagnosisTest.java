@@ -10,6 +10,7 @@ import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
+import dev.effectcert.evidence.event.ExperimentEvent.ObservedRequest;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
@@ -49,10 +50,11 @@ class RepeatDiagnosisTest {
 
     private final List<StepHistory.Entry> entries = new ArrayList<>();
     private final List<Fault> faults = new ArrayList<>();
+    private final List<StoreRequest> requests = new ArrayList<>();
     private int pointCount;
     private long timeNs;
 
-    /** In a script, a word's last character is its host. An experiment consists of {@code ACTION@POINT@STEP} terms. */
+    /** In a script, a word's last character is its host, and {@code >} begins a request. An experiment consists of {@code ACTION@POINT@STEP} terms. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             MISSING_FENCE           | false | PAUSE_HOST@GATE@0       | begin0 point0 PAUSE0 wait0 begin1 send1 send0
@@ -62,6 +64,9 @@ class RepeatDiagnosisTest {
             RERUN_AFTER_CRASH       | false | CRASH_HOST@EFFECT@0     | begin0 send0 point0 CRASH0 wait0 begin1 send1
             RECOVERY_REPLAYS_FINISHED_STEP | true | CRASH_HOST@GATE@1 | begin0 send0 point0 CRASH0 wait0 begin1 send1
             NON_ATOMIC_TAKEOVER     | true  | CRASH_HOST@GATE@0       | begin0 point0 CRASH0 wait0 begin1 begin2 send1 send2
+            STALE_OWNER_WRITE   | true | PAUSE_HOST@GATE@0 | begin0 point0 PAUSE0 wait0 >CLAIM1 begin1 >FAIL0 send0 >CLAIM2 begin2 send2 send1
+            NON_ATOMIC_TAKEOVER | true | PAUSE_HOST@GATE@0 | begin0 point0 PAUSE0 wait0 >CLAIM1 >CLAIM2 begin1 >FAIL0 send0 begin2 send2 send1
+            NON_ATOMIC_TAKEOVER | true | PAUSE_HOST@GATE@0 | begin0 point0 PAUSE0 wait0 >CLAIM1 begin1 >FAIL?0 send0 >CLAIM2 begin2 send2 send1
             STORE_LOST_DATA | false | CRASH_HOST@EFFECT@0 CRASH_SERVICES@PREVIOUS_FAULT@0 | begin0 send0 point0 CRASH0 point0 outage0 wait0 begin1 send1
             RETRY_RERUNS_BODY | false | CRASH_HOST@EFFECT@0 ANSWER_UNAVAILABLE@ATTEMPT@0 | begin0 send0 point0 CRASH0 wait0 point1 refused1 begin1 send1
             UNSYNCED_WRITE          | true  | CRASH_SERVICES@COMPLETION@0 | begin0 send0 complete0 point0 outage0 power0 begin1 send1
@@ -80,6 +85,25 @@ class RepeatDiagnosisTest {
     void shouldInferCauseFromExperimentAndHistory(
             LikelyCause expectedCause, boolean excusesLosses, String experiment, String script) {
         assertThat(describeHistory(excusesLosses, experiment, script).cause()).isEqualTo(expectedCause);
+    }
+
+    @Test
+    void shouldNumberBothClaimsAndTheWriteOfTheDisplacedOwner() {
+        FindingHistory history = describeHistory(
+                true,
+                "PAUSE_HOST@GATE@0",
+                ">CLAIM0 begin0 point0 PAUSE0 wait0 >CLAIM1 begin1 >FAIL0 send0 >CLAIM2 begin2 send2 >DONE2 send1");
+
+        assertThat(history.causalRequests())
+                .map(request -> request.label() + ": " + request.formatActor() + " " + request.description())
+                .satisfiesExactly(
+                        claim -> assertThat(claim).startsWith("request 1: host 1 sent \"CLAIM\""),
+                        write -> assertThat(write)
+                                .startsWith("request 2: host 0 sent \"FAIL\"")
+                                .contains("another host had taken"),
+                        claim -> assertThat(claim).startsWith("request 3: host 2 sent \"CLAIM\""));
+        assertThat(history.requests()).hasSize(5);
+        assertThat(history.requests().get(2).description()).endsWith("(request 2)");
     }
 
     @Test
@@ -110,14 +134,33 @@ class RepeatDiagnosisTest {
         addEvent(new ExperimentStarted(new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, injections)));
         for (String word : script.split(" ", -1)) {
             int hostIndex = word.length() - 1;
-            addEvent(createEvent(word.substring(0, hostIndex), new Sender(word.charAt(hostIndex) - '0', 1)));
+            Sender sender = new Sender(word.charAt(hostIndex) - '0', 1);
+            if (word.startsWith(">")) {
+                addRequest(word.substring(1, hostIndex), sender.host());
+            } else {
+                addEvent(createEvent(word.substring(0, hostIndex), sender));
+            }
         }
         Plan runPlan = Plan.create(
                 1, Profiles.load(Profiles.QUICK), Manifests.load(Path.of("../../engines/reference/engine.yaml")));
         Plan plan = runPlan.createCellPlan(new HostGroup(0, 0, 3), runPlan.getWorkflows(), faults, new TreeSet<>());
         Reason reason = excusesLosses ? Reason.UNJUSTIFIED_REPEAT : Reason.REPEATED_EFFECT;
-        return FindingHistory.describeHistory(
-                new Finding(reason, 0, "", List.of()), plan, "", new StepHistory(0, entries));
+        return FindingHistory.diagnoseEvents(
+                new Finding(reason, 0, "", List.of()),
+                plan,
+                "",
+                StepDescriber.describeHistory(plan, new StepHistory(0, entries)),
+                "",
+                requests,
+                null);
+    }
+
+    /** The request's shape is its name. One whose name ends with a question mark changed no row. */
+    private void addRequest(String name, int host) {
+        timeNs += 1_000_000;
+        ObservedRequest.Reply reply = name.endsWith("?") ? ObservedRequest.Reply.EMPTY : ObservedRequest.Reply.ROWS;
+        requests.add(CellHistories.describeRequest(
+                entries.getFirst().record(), new ObservedRequest(host, name, reply, 1, timeNs, timeNs), 0));
     }
 
     private Event createEvent(String name, Sender sender) {

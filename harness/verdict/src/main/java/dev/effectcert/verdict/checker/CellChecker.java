@@ -75,9 +75,9 @@ public final class CellChecker {
         return history.log().listEvents(CellStopped.class).stream()
                 .findFirst()
                 .map(stop -> List.of(Finding.createForRun(
-                        Reason.NEVER_QUIET,
-                        "Its hosts were stopped before the quiet window: "
-                                + Messages.abbreviateText(stop.event().cause()),
+                        Reason.PROCESS_FAILED,
+                        "The cell ended before its quiet window, because "
+                                + Messages.abbreviateLines(stop.event().cause()),
                         stop.id())))
                 // A violation without records is a missing seal, and the view of a cell has no other agent's seal.
                 .orElseGet(() -> new QuietWindow(history, /* isCell= */ true)

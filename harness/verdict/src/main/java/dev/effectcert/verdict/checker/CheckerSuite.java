@@ -9,7 +9,6 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Verdict;
@@ -135,8 +134,7 @@ public final class CheckerSuite {
 
     private Stream<Finding> streamQuietViolations() {
         return Stream.concat(quietViolations.stream(), cells.findings().stream().map(JudgedCells.RowFinding::finding))
-                .filter(finding ->
-                        finding.reason() == Reason.NEVER_QUIET || finding.reason() == Reason.QUIET_NOT_OBSERVED);
+                .filter(finding -> QuietWindow.VIOLATIONS.contains(finding.reason()));
     }
 
     private Map<Requirement, Checker> createCheckers() {

@@ -44,7 +44,7 @@ record Closing(RunHistory history, boolean isCell) {
                 .findFirst();
         if (unfinished.isPresent()) {
             return Optional.of(Finding.createForRun(
-                    Reason.NEVER_QUIET,
+                    Reason.ENGINE_UNRESPONSIVE,
                     "Workflow %s followed the quiet window and did not complete, so the engine may have hung in that window."
                             .formatted(unfinished.get().event().workflow()),
                     unfinished.get().id()));

@@ -30,6 +30,12 @@ import java.util.stream.IntStream;
 
 /** Checks, on each agent's own clock, that the run ended with a full quiet window. */
 record QuietWindow(RunHistory history, Closing closing) {
+    /** The reasons that say that a deployment had no full quiet window. */
+    static final Set<Reason> VIOLATIONS =
+            Set.of(Reason.QUIET_NOT_OBSERVED, Reason.PROCESS_FAILED, Reason.ENGINE_UNRESPONSIVE, Reason.NEVER_QUIET);
+
+    private record Delay(Reason reason, String description) {}
+
     QuietWindow(RunHistory history, boolean isCell) {
         this(history, new Closing(history, isCell));
     }
@@ -38,14 +44,20 @@ record QuietWindow(RunHistory history, Closing closing) {
     List<Finding> listViolations() {
         List<Finding> violations = new ArrayList<>();
         List<Recorded<DrainDeadlinePassed>> deadlines = history.log().listEvents(DrainDeadlinePassed.class);
-        boolean wasEngineQuiet = deadlines.stream().allMatch(this::wasEngineQuiet);
+        // An engine that is late on one agent delays the quiet window of all.
+        Optional<Delay> firstDelay = deadlines.stream()
+                .flatMap(deadline -> findEngineDelay(deadline).stream())
+                .findFirst();
         for (Recorded<DrainDeadlinePassed> deadline : deadlines) {
-            String cause = wasEngineQuiet ? ", although the engine was quiet in time" : "";
-            violations.add(new Finding(
-                    wasEngineQuiet ? Reason.QUIET_NOT_OBSERVED : Reason.NEVER_QUIET,
-                    null,
-                    "Agent %s stopped its hosts at the drain deadline%s.".formatted(deadline.getAgent(), cause),
-                    List.of(deadline.id())));
+            Optional<Delay> delay = findEngineDelay(deadline).or(() -> firstDelay);
+            violations.add(Finding.createForRun(
+                    delay.map(Delay::reason).orElse(Reason.QUIET_NOT_OBSERVED),
+                    "Agent %s stopped its hosts at the drain deadline, %s."
+                            .formatted(
+                                    deadline.getAgent(),
+                                    delay.map(cause -> "because " + cause.description())
+                                            .orElse("although the engine was quiet in time")),
+                    deadline.id()));
         }
         for (int agent = 0; agent < history.run().agentCount(); agent++) {
             List<Recorded<Sealed>> seals = history.log().listEvents(Sealed.class, agent);
@@ -65,8 +77,8 @@ record QuietWindow(RunHistory history, Closing closing) {
         return violations;
     }
 
-    /** Returns true if only the harness, as by a lapse of its canaries, can have delayed the quiet window. */
-    private boolean wasEngineQuiet(Recorded<DrainDeadlinePassed> deadline) {
+    /** Returns nothing if only the harness, as by a lapse of its canaries, can have delayed the quiet window. */
+    private Optional<Delay> findEngineDelay(Recorded<DrainDeadlinePassed> deadline) {
         int agent = deadline.getAgent();
         long dueNs = history.log().listEvents(PhaseStarted.class, agent).stream()
                 .filter(start -> start.event().phase() == Phase.QUIET)
@@ -76,19 +88,25 @@ record QuietWindow(RunHistory history, Closing closing) {
         // The coordinator times the deadline, and may have started before this agent recorded the phase.
         TimeRange overdue =
                 new TimeRange(dueNs - history.plan().getStallThreshold().toNanos(), deadline.timeNs());
-        return history.streams().getLastRequestNs(agent) < overdue.minNs()
-                && !closing.wasActive(deadline)
-                && findUnreadyHost(agent, overdue).isEmpty()
-                && !hasHostOnlyStall(
-                        agent,
-                        new TimeRange(
-                                deadline.timeNs()
-                                        - history.plan().getQuietWindow().toNanos(),
-                                deadline.timeNs()))
-                && history.processFacts()
-                        .streamOutages()
-                        .noneMatch(outage ->
-                                outage.agent() == agent && outage.period().overlapsRange(overdue));
+        TimeRange lastWindow = new TimeRange(
+                deadline.timeNs() - history.plan().getQuietWindow().toNanos(), deadline.timeNs());
+        boolean wasSending =
+                history.streams().getLastRequestNs(agent) >= overdue.minNs() || closing.wasActive(deadline);
+        String sending = "a host on agent %s was still sending requests".formatted(agent);
+        // A process that is down makes the others retry, so it is the cause.
+        return findOutage(agent, overdue)
+                .or(() -> findUnreadyHost(agent, overdue))
+                .or(() -> findHostOnlyStall(agent, lastWindow))
+                .map(cause -> new Delay(Reason.ENGINE_UNRESPONSIVE, wasSending ? cause + ", and " + sending : cause))
+                .or(() -> Optional.of(new Delay(Reason.NEVER_QUIET, sending)).filter(_ -> wasSending));
+    }
+
+    private Optional<String> findOutage(int agent, TimeRange period) {
+        return history.processFacts()
+                .streamOutages()
+                .filter(outage -> outage.agent() == agent && outage.period().overlapsRange(period))
+                .findFirst()
+                .map(_ -> "a service was down");
     }
 
     private Optional<String> findProblem(Recorded<?> seal, boolean requiresHosts) {
@@ -113,14 +131,14 @@ record QuietWindow(RunHistory history, Closing closing) {
     }
 
     /** A stall of the agent makes every host look silent. */
-    private boolean hasHostOnlyStall(int agent, TimeRange lastWindow) {
+    private Optional<String> findHostOnlyStall(int agent, TimeRange lastWindow) {
         List<TimeRange> labStalls = history.log().listEvents(AgentStalled.class, agent).stream()
                 .map(stall -> new TimeRange(stall.timeNs() - stall.event().durationNs(), stall.timeNs()))
                 .toList();
         return lastWindow.subtractRanges(labStalls).stream()
-                .anyMatch(
-                        period -> findHungHost(agent, period, Profile.Windows.computeRestartThreshold(getCanaryLapse()))
-                                .isPresent());
+                .flatMap(period ->
+                        findHungHost(agent, period, Profile.Windows.computeRestartThreshold(getCanaryLapse())).stream())
+                .findFirst();
     }
 
     /** A hung host sends no duplicate, so its silence proves nothing. The harness's own jump of the clocks can hang one. */
@@ -183,6 +201,6 @@ record QuietWindow(RunHistory history, Closing closing) {
                         .boxed())
                 .filter(host -> !readyHosts.contains(host))
                 .findFirst()
-                .map(host -> "host " + host + " was not ready throughout");
+                .map(host -> "host " + host + " was down or not ready during the quiet window");
     }
 }

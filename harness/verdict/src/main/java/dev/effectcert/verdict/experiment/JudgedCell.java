@@ -134,8 +134,8 @@ public final class JudgedCell {
         return cell.getRecords().stream()
                 .flatMap(record -> record.event() instanceof CellStopped(String cause)
                         ? Stream.of(Finding.createForRun(
-                                        Reason.NEVER_QUIET,
-                                        "A process failed: " + Messages.abbreviateText(cause),
+                                        Reason.PROCESS_FAILED,
+                                        "A process failed: " + Messages.abbreviateLines(cause),
                                         record.id())
                                 .withCell(
                                         cell.getCell(),

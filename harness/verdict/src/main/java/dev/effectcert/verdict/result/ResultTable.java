@@ -14,7 +14,6 @@ import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.text.Messages;
 import dev.effectcert.verdict.timeline.Recorded;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -32,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * voids, what an abandoned run excuses, and that an unfinished row is never met. The judging thread owns it.
  */
 public final class ResultTable {
-    private static final int MAX_CAUSE_LINES = 40;
-
     /** The reasons that no further record could refute. */
     public static final Set<Reason> PROVEN_BY_PRESENCE = Set.of(
             Reason.REPEATED_EFFECT,
@@ -206,19 +203,8 @@ public final class ResultTable {
                         .formatted(
                                 record.getAgent(),
                                 Messages.formatConstant(phase),
-                                abbreviateMiddle(record.event().cause())),
+                                Messages.abbreviateLines(record.event().cause())),
                 record.id());
-    }
-
-    /** The cause ends with a process's log, whose last lines name the error. */
-    private static String abbreviateMiddle(String cause) {
-        List<String> lines =
-                new ArrayList<>(cause.lines().map(Messages::abbreviateText).toList());
-        if (lines.size() > MAX_CAUSE_LINES) {
-            lines.subList(1, lines.size() - MAX_CAUSE_LINES + 2).clear();
-            lines.add(1, "...");
-        }
-        return String.join(" ", lines);
     }
 
     /** Gives {@code check} a consumer for the findings of {@code requirement}, unless that is inapplicable. */
@@ -261,11 +247,7 @@ public final class ResultTable {
     public List<RequirementResult> createResults() {
         List<RequirementResult> results =
                 Stream.of(Requirement.values()).map(this::createResult).toList();
-        List<Finding> findings = results.stream()
-                .flatMap(result -> result.findings().stream())
-                .distinct()
-                .sorted(Comparator.comparing(Finding::reason))
-                .toList();
+        List<Finding> findings = Finding.listDistinctFindings(results);
         return results.stream()
                 .map(result -> new RequirementResult(
                         result.id(),

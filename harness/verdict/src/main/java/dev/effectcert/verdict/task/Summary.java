@@ -3,18 +3,20 @@ package dev.effectcert.verdict.task;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.Cause;
 import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.Diagnosis;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.RequirementResult;
+import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.text.Messages;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
-/** Writes the one sentence that gives a verdict's outcome, guarantee and cause. */
+/** Writes the one line that gives a verdict's outcome, guarantee and causes. */
 public final class Summary {
     private Summary() {}
 
@@ -45,10 +47,27 @@ public final class Summary {
                                     : String.format(Locale.ROOT, ", %,d experiments", counts.experiments()),
                             counts.provenRaces());
         }
-        RequirementResult cause = Collections.min(results, Comparator.comparing(RequirementResult::reason));
-        String description = cause.reason().getDescription();
-        return prefix + cause.id().getCode() + " is " + cause.status().getCode() + ": "
-                + Character.toLowerCase(description.charAt(0)) + description.substring(1);
+        return prefix + describeCauses(Diagnosis.diagnoseResults(results, coverage));
+    }
+
+    private static String describeCauses(Diagnosis diagnosis) {
+        Cause first = diagnosis.causes().getFirst();
+        String description = Character.toLowerCase(first.description().charAt(0))
+                + first.description().substring(1);
+        String others = diagnosis.causes().stream()
+                .skip(1)
+                .map(cause -> cause.reason().getCode())
+                .collect(Collectors.joining(", "));
+        String otherCauses = others.isEmpty() ? "" : " Other causes: " + others + ".";
+        if (first.reason().getStatus() == Status.UNMET) {
+            return first.requirements().getFirst().getCode() + " is unmet: " + description + otherCauses;
+        }
+        return "%s Responsible: %s.%s %s"
+                .formatted(
+                        description,
+                        first.partyName(),
+                        otherCauses,
+                        diagnosis.duplicates().status().getDescription());
     }
 
     /** A step timeout weakens effectively-once, and adds to what at-most-once may abandon. */

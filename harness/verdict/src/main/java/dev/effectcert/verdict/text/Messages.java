@@ -1,6 +1,8 @@
 package dev.effectcert.verdict.text;
 
 import dev.effectcert.evidence.event.Sender;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
@@ -8,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 public final class Messages {
     private static final int MAX_ID_LENGTH = 80;
     private static final int MAX_TEXT_LENGTH = 500;
+    private static final int MAX_LINES = 40;
 
     private Messages() {}
 
@@ -18,6 +21,17 @@ public final class Messages {
     /** Bounds text that the judge did not write, and makes it one line without control characters. */
     public static String abbreviateText(String text) {
         return abbreviateText(text, MAX_TEXT_LENGTH);
+    }
+
+    /** As {@link #abbreviateText} for each line. It omits lines in the middle, because the last lines of a log name the error. */
+    public static String abbreviateLines(String text) {
+        List<String> lines =
+                new ArrayList<>(text.lines().map(Messages::abbreviateText).toList());
+        if (lines.size() > MAX_LINES) {
+            lines.subList(1, lines.size() - MAX_LINES + 2).clear();
+            lines.add(1, "...");
+        }
+        return String.join("\n", lines);
     }
 
     private static String abbreviateText(String text, int maxLength) {
