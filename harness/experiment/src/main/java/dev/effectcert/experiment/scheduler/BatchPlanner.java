@@ -21,9 +21,9 @@ import java.util.stream.Collectors;
 /**
  * Divides jobs into batches, whose experiments share their faults. A batch of one job runs alone. Every method is a pure function.
  *
- * @param isolatedExperiments these run alone: the scenarios, whose faults the recovery requirements count, and earlier findings
+ * @param scenarios these run alone, since the recovery requirements count their faults
  */
-record BatchPlanner(long seed, int batchSize, Set<Experiment> isolatedExperiments) {
+record BatchPlanner(long seed, int batchSize, Set<Experiment> scenarios) {
     /** Workflows with equal points are the easiest to bring there together. */
     private static final Comparator<Job> POINT_ORDER = Comparator.comparing(
             Job::experiment,
@@ -78,7 +78,7 @@ record BatchPlanner(long seed, int batchSize, Set<Experiment> isolatedExperiment
     }
 
     private Optional<BatchKey> findKey(Job job) {
-        return job.traced() || isolatedExperiments.contains(job.experiment())
+        return job.traced() || job.prioritized() || scenarios.contains(job.experiment())
                 ? Optional.empty()
                 : BatchKey.findKey(job.experiment());
     }

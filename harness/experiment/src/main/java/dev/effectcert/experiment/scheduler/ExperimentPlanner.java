@@ -139,10 +139,7 @@ public final class ExperimentPlanner {
                         .findExperiments()
                         .map(Profile.Experiments::resolveBatchSize)
                         .orElse(1),
-                Stream.concat(
-                                scenarios.stream().map(Scenario::experiment),
-                                selection.stream().flatMap(budget -> budget.getEarlierFindings().stream()))
-                        .collect(Collectors.toSet()));
+                scenarios.stream().map(Scenario::experiment).collect(Collectors.toSet()));
     }
 
     /** Returns the records from which the judge sees that one of {@code jobs} is missing. */
@@ -163,11 +160,17 @@ public final class ExperimentPlanner {
         return events;
     }
 
-    private static Stream<Job> createJobs(List<Experiment> required, List<Experiment> optional) {
+    private Stream<Job> createJobs(List<Experiment> required, List<Experiment> optional) {
         Set<Experiment> requiredSet = new HashSet<>(required);
+        List<Experiment> earlierFindings =
+                selection.map(BudgetedSelection::getEarlierFindings).orElse(List.of());
         return Stream.concat(required.stream(), optional.stream())
                 .distinct()
-                .map(experiment -> new Job(experiment, /* traced= */ false, requiredSet.contains(experiment)));
+                .map(experiment -> new Job(
+                        experiment,
+                        /* traced= */ false,
+                        requiredSet.contains(experiment),
+                        earlierFindings.contains(experiment)));
     }
 
     private Stream<Experiment> streamScenarios(boolean isRequired) {

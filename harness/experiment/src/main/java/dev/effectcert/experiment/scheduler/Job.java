@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.scheduler;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.ClockMode;
@@ -12,8 +13,13 @@ import dev.effectcert.plan.experiment.SurvivedFaults;
  * The work of one cell: to run {@code experiment}, or to trace it.
  *
  * @param required whether a pass needs it to land
+ * @param prioritized whether it had a finding in an earlier run, and so precedes the other experiments
  */
-public record Job(Experiment experiment, boolean traced, boolean required) {
+public record Job(
+        Experiment experiment,
+        boolean traced,
+        boolean required,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean prioritized) {
     public static final String ORDINARY_CELL_KIND = CellKind.ORDINARY.name();
 
     private static final int TRACE_PRIORITY = 1;
@@ -22,9 +28,13 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
     private static final int STEPS_PER_LEASE = 50;
     private static final int LEASES_PER_DEADLINE = 6;
 
+    public Job(Experiment experiment, boolean traced, boolean required) {
+        this(experiment, traced, required, /* prioritized= */ false);
+    }
+
     /** A later job on its cell could restart its hosts, and it would then have to run again. */
     public boolean runsLast() {
-        return !traced && SurvivedFaults.runsLast(experiment);
+        return !traced && !prioritized && SurvivedFaults.runsLast(experiment);
     }
 
     /** Returns whether this is a survived fault that leaves stale connections, so that the cell's next job restarts its hosts. */
@@ -65,7 +75,7 @@ public record Job(Experiment experiment, boolean traced, boolean required) {
         if (traced) {
             return TRACE_PRIORITY;
         }
-        if (!getCellKind().equals(ORDINARY_CELL_KIND)) {
+        if (prioritized || !getCellKind().equals(ORDINARY_CELL_KIND)) {
             return SPECIAL_CELL_PRIORITY;
         }
         return (runsLast() && !reservesCell() ? 3 : 2) * MAX_LENGTH - Math.min(length, MAX_LENGTH - 1);

@@ -170,7 +170,7 @@ class ExperimentPlannerTest {
     }
 
     @Test
-    void shouldQueueEachExperimentOfABudgetOnceAndRunAnEarlierFindingAlone() {
+    void shouldQueueEachExperimentOfABudgetOnceAndRunAnEarlierFindingFirstAndAlone() {
         Experiment finding = Enumerator.listUntracedExperiments(MANIFEST).stream()
                 .filter(experiment -> BatchKey.findKey(experiment).isPresent())
                 .toList()
@@ -183,7 +183,10 @@ class ExperimentPlannerTest {
 
         List<List<Job>> batches = listAllBatches(createPlanner(profile, null));
 
-        assertThat(batches).contains(List.of(new Job(finding, false, true))).anyMatch(batch -> batch.size() > 1);
+        Job findingJob = new Job(finding, false, true, true);
+        assertThat(batches.stream().flatMap(List::stream).filter(job -> !job.traced()))
+                .allMatch(job -> job.computePriority() >= findingJob.computePriority());
+        assertThat(batches).contains(List.of(findingJob)).anyMatch(batch -> batch.size() > 1);
         assertThat(batches.stream().flatMap(List::stream).filter(job -> !job.traced()))
                 .extracting(Job::experiment)
                 .containsExactlyInAnyOrderElementsOf(Stream.of(
