@@ -45,7 +45,7 @@ class BudgetedSelectionTest {
     @Test
     void shouldSelectTheSameExperimentsInEveryProcess() {
         assertThat(Sha256.digestBytes(Json.encode(SELECTED)))
-                .isEqualTo("sha256:4cf6d39ed49ca4cd4458d8bb39973336769ff81775474a631b96bc247de7005a");
+                .isEqualTo("sha256:1ec49f7946488db83b4c193100990cd7c13dfcd36d0a85582ddb203ab46717e9");
     }
 
     @Test

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Derives the ranking of the profile {@code pull-request} from the known broken engines, and prints for which of them it selects the
- * exposing experiment. It starts no engine. benchmarks/pull-request/README.md has the commands.
+ * exposing experiment. It starts no engine. benchmarks/README.md has the commands.
  */
 class PullRequestBenchmark {
     private static final Path ROOT = Path.of("../..");

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 
 /**
  * Values experiments by the known defects that others of their class have exposed. Nothing here depends on an engine: a <i>class</i>
- * is an experiment without the shapes and steps of its messages, and a <i>family</i> holds the classes with one kind of workflow, first action
+ * is an experiment without the shapes of its messages, and a <i>family</i> holds the classes with one kind of workflow, first action
  * and number of faults. journal/pull-request-profile.md has the derivation.
  */
 public final class ExperimentRanking {
@@ -104,8 +104,7 @@ public final class ExperimentRanking {
 
     private static String formatInjection(Injection injection) {
         Point point = injection.point();
-        return point.kind() + (point.kind().isMessage() ? "" : "-" + point.step()) + " " + injection.action() + " "
-                + injection.release();
+        return point.kind() + "-" + point.step() + " " + injection.action() + " " + injection.release();
     }
 
     private static String formatFamily(Experiment experiment) {
