@@ -242,7 +242,10 @@ class LabPageTest {
 
         selectArchive(browser, "gnu.tar.gz", "#submit", MARKUP, "0/café");
         checkNarrowWindow(browser, "nav *, #submit *");
-        browser.clickElement("//option[@value='quick']");
+        browser.awaitText("#profiles tr:has([value=quick])", " min", "core-hours", "experiments");
+        browser.awaitText("#profiles", "The lab would refuse certification. 200 hosts");
+        assertThat(browser.findElement("#profiles table").getText()).doesNotContain("certification");
+        browser.clickElement("//input[@value='quick']");
         browser.findElement("#submit [placeholder]").sendKeys(String.valueOf(Long.MAX_VALUE));
         // The form keeps the archive, the profile and the seed.
         browser.clickElement("//a[.='Builds']");
@@ -293,7 +296,9 @@ class LabPageTest {
         RunStatus run = lab.awaitRun(submitRun(lab, build, 4));
         browser.driver.executeScript("location.hash = arguments[0]", "#/runs/" + run.runId());
         browser.awaitText("#run h1", "blocked");
-        browser.awaitText("#files", "Experiments landed: 0");
+        browser.awaitText("#files", "Experiments landed: 0", "Download certificate.signed");
+        // The example quotes the host's command and log.
+        browser.awaitText("#files .cause", "Whose", "the manifest or the adapter", MARKUP, "Next step");
         return build;
     }
 

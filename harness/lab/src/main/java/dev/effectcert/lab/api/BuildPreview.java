@@ -1,5 +1,6 @@
 package dev.effectcert.lab.api;
 
+import java.util.List;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -18,4 +19,5 @@ public record BuildPreview(
         SortedSet<String> archivePaths,
         long byteCount,
         SortedSet<String> checkedArchivePaths,
-        String credentialPattern) {}
+        String credentialPattern,
+        List<ProfileOffer> profiles) {}

@@ -85,8 +85,8 @@ public final class ActiveLab implements AutoCloseable {
                         store,
                         limits.leaseTimeout().dividedBy(2)),
                 setup.scratchDirectory());
-        buildService = new BuildService(lab);
         submissionService = new SubmissionService(lab);
+        buildService = new BuildService(lab, new ProfileOffers(submissionService));
         results = new RunResults(lab);
         scheduler = new RunScheduler(lab);
         archives = new ArchiveMaintenance(

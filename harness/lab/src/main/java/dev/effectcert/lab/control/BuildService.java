@@ -39,13 +39,15 @@ public final class BuildService {
     }
 
     private final LabContext lab;
+    private final ProfileOffers offers;
     // Bounds the scratch space and the processor time of extraction.
     private final Semaphore extractions = new Semaphore(4, true);
     // One permit for each MiB, so that a team's concurrent uploads cannot fill the coordinator's disk.
     private final Map<String, Semaphore> uploadSpaceByTeam = new ConcurrentHashMap<>();
 
-    BuildService(LabContext lab) {
+    BuildService(LabContext lab, ProfileOffers offers) {
         this.lab = lab;
+        this.offers = offers;
     }
 
     /** Returns once a majority of witness nodes holds the build, which must not contain the team's {@code token}. */
@@ -79,7 +81,8 @@ public final class BuildService {
                     archivePaths,
                     contents.countBytes(),
                     checkedArchivePaths,
-                    UploadPolicy.getBrowserPattern());
+                    UploadPolicy.getBrowserPattern(),
+                    offers.listOffers(upload.team(), manifest));
         });
     }
 

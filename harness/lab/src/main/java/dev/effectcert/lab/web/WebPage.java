@@ -34,6 +34,7 @@ public final class WebPage {
             "navigation.js",
             "main.js",
             "overview.js",
+            "profiles.js",
             "run-view.js",
             "runs.js",
             "submit.js",

@@ -1,16 +1,12 @@
 import { createButton, runAction } from "./actions.js";
 import { getToken, previewBuild, submitRun, uploadBuild } from "./api.js";
 import { requireNoCredentials } from "./credentials.js";
-import { createElement, createSection, createSelect } from "./dom.js";
+import { createElement, createSection } from "./dom.js";
+import { createProfileChoice, getSelectedProfile } from "./profiles.js";
 import { createEngineName } from "./runs.js";
 import { readEntries, writeRedactedArchive } from "./tar.js";
 
 const MANIFEST_PATH = /^([^/]+\/)?engine\.ya?ml$/;
-const PROFILES = {
-  certification: "certification: the only one that certifies",
-  thorough: "thorough: all experiments, a small load",
-  quick: "quick: a smoke test",
-};
 
 /** @returns {HTMLElement[]} the same form at each refresh, which keeps what the user has entered */
 export function loadSubmitView() {
@@ -54,7 +50,7 @@ async function loadConfirmation(entries) {
   const rootPaths = manifestPaths.filter((path) => !path.includes("/"));
   const preview = await previewBuild(await writeRedactedArchive(entries, rootPaths.length ? rootPaths : manifestPaths));
   await requireNoCredentials(entries, preview, getToken());
-  const profile = createSelect(PROFILES);
+  const profiles = createProfileChoice(preview.profiles);
   const seed = createElement("input", [], { inputMode: "numeric", placeholder: "Random" });
   // A second click after a lost response queues no second run.
   let idempotencyKey = crypto.randomUUID();
@@ -62,15 +58,18 @@ async function loadConfirmation(entries) {
     createElement("h2", createEngineName(preview)),
     createPathList(`To be uploaded, with ${preview.byteCount.toLocaleString()} bytes`, preview.paths),
     createPathList('Omitted as hidden or dangling; list a path under "files" to include it', preview.omittedPaths),
-    createElement("label", ["Profile", profile]),
-    createElement("label", ["Seed", seed]),
-    createButton("Upload and run", async () => {
-      const { buildId } = await uploadBuild(await writeRedactedArchive(entries, preview.archivePaths));
-      const run = await submitRun({ buildId, profile: profile.value, seed: seed.value.trim() || null, idempotencyKey });
-      // Back restores this form, from which the user may start another run.
-      idempotencyKey = crypto.randomUUID();
-      location.hash = `#/runs/${run.runId}`;
-    }),
+    profiles,
+    getSelectedProfile(profiles) && [
+      createElement("label", ["Seed", seed]),
+      createButton("Upload and run", async () => {
+        const profile = getSelectedProfile(profiles);
+        const { buildId } = await uploadBuild(await writeRedactedArchive(entries, preview.archivePaths));
+        const run = await submitRun({ buildId, profile, seed: seed.value.trim() || null, idempotencyKey });
+        // Back restores this form, from which the user may start another run.
+        idempotencyKey = crypto.randomUUID();
+        location.hash = `#/runs/${run.runId}`;
+      }),
+    ],
   ]);
 }
 

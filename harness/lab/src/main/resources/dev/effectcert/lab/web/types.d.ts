@@ -117,10 +117,16 @@ interface BuildPreview {
   checkedArchivePaths: string[];
   credentialPattern: string;
   byteCount: number;
+  profiles: ProfileOffer[];
+}
+interface ProfileOffer {
+  profile: string;
+  estimate?: { duration: string; coreHours: number; experimentCount: number };
+  refusal?: string;
 }
 interface RunRequest {
   buildId: string;
-  profile: string;
+  profile: string | undefined;
   seed: string | null;
   idempotencyKey: string;
 }
