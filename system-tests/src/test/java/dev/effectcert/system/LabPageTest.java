@@ -346,6 +346,9 @@ class LabPageTest {
         browser.driver.executeCdpCommand(
                 "Emulation.setDeviceMetricsOverride",
                 Map.of("width", 1280, "height", 200, "deviceScaleFactor", 1, "mobile", false));
+        LabFixture.waitUntil(
+                "the window is resized",
+                () -> Boolean.TRUE.equals(browser.driver.executeScript("return innerHeight === 200")));
         browser.driver.executeScript("scrollTo(0, 300); location.hash = '#/runs/'");
         browser.awaitText("#not-found", "This address names no run.");
         browser.driver.navigate().back();
