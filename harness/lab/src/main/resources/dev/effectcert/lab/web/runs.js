@@ -102,6 +102,10 @@ function describeCanceller({ cancelledBy }) {
     // Releases before 0.5.0 did not record it.
     return "Its team or the operator";
   }
+  // A team's name has no space.
+  if (cancelledBy.startsWith("the lab, ")) {
+    return `T${cancelledBy.slice(1)},`;
+  }
   return cancelledBy === "admin" ? "The operator (admin)" : `Team ${cancelledBy}`;
 }
 
