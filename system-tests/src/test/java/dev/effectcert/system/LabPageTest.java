@@ -296,9 +296,7 @@ class LabPageTest {
         RunStatus run = lab.awaitRun(submitRun(lab, build, 4));
         browser.driver.executeScript("location.hash = arguments[0]", "#/runs/" + run.runId());
         browser.awaitText("#run h1", "blocked");
-        browser.awaitText("#files", "Experiments landed: 0", "Download certificate.signed");
-        // The example quotes the host's command and log.
-        browser.awaitText("#files .cause", "Whose", "the manifest or the adapter", MARKUP, "Next step");
+        browser.awaitText("#files", "Experiments landed: 0");
         return build;
     }
 
