@@ -16,7 +16,7 @@ from audit.checker.history import Round
 from audit.checker.history_loader import load_history
 from audit.client.lab_client import LabClient
 from audit.client.probe_log import ProbeLog
-from audit.client.prober import OWNER_TEAM, Prober
+from audit.client.prober import Prober
 from audit.client.record_log import RecordLog
 from audit.client.recorder import Recorder
 from audit.client.replay import replay_findings
@@ -25,6 +25,7 @@ from audit.client.submission import (
     CELL_WORKLOADS,
     EXHAUSTIVE_WORKLOAD,
     LONG_WORKLOADS,
+    OWNER_TEAM,
     VARIANT_WORKLOADS,
     plan_submissions,
 )
@@ -103,16 +104,28 @@ def audit_local_lab(options: argparse.Namespace, rounds: list[Round]) -> int:
         ({Round.RESUMPTION}, lambda: probe_resumption(probe_log, output_directory / "resumed", options.seed)),
         ({Round.UPGRADE}, lambda: probe_released_data(probe_log, output_directory / "released")),
     ]
+    pending_tasks = [(selected, run_task) for names, run_task in tasks if (selected := names.intersection(rounds))]
     # A timeout is in the records, so the checker reports it.
     with contextlib.closing(client), contextlib.suppress(TimeoutError):
         schedule.start_lab()
-        for task_rounds, run_task in tasks:
-            if selected_rounds := task_rounds.intersection(rounds):
-                print_round(*sorted(selected_rounds))
-                run_task()
+        while pending_tasks:
+            task_rounds, run_task = pending_tasks.pop(0)
+            print_round(*sorted(task_rounds))
+            run_task()
+            completed_rounds = task_rounds.difference(*(names for names, _ in pending_tasks))
+            log.append_record("checkpoint", completed_rounds=sorted(completed_rounds))
+            if pending_tasks and completed_rounds:
+                start_partial_check(records_directory)
     for node in lab.nodes:
         node.kill_process()
     return check_records(records_directory)
+
+
+def start_partial_check(records_directory: Path) -> None:
+    """Prints the result so far, while the next round runs."""
+    subprocess.Popen(
+        ["nice", sys.executable, "-P", "-m", "audit", "check", "--partial", records_directory], stdout=sys.stderr
+    )
 
 
 def record_hosts(options: argparse.Namespace) -> int:
@@ -142,14 +155,14 @@ def submit_workloads(options: argparse.Namespace) -> int:
     return 0
 
 
-def check_records(records_directory: Path) -> int:
-    history = load_history(records_directory)
+def check_records(records_directory: Path, is_partial: bool = False) -> int:
+    history = load_history(records_directory, is_partial)
     for name, value in summarize_history(history).items():
         print(f"{name}: {json.dumps(value, sort_keys=True)}")
     violations = find_violations(history)
     for violation in violations:
         print(f"VIOLATION {violation.check_name}: {violation.message}")
-    print(f"violations: {len(violations)}" if violations else "clean")
+    print(f"violations: {len(violations)}" if violations else "clean", *["so far"] * is_partial)
     return 1 if violations else 0
 
 
@@ -169,7 +182,8 @@ def build_parser() -> argparse.ArgumentParser:
     submit.add_argument("--clients", type=Path, required=True, help="the directory of the teams' client files")
     submit.set_defaults(run_command=submit_workloads)
     check = commands.add_parser("check", help="check a records directory against each promise")
-    check.set_defaults(run_command=lambda options: check_records(options.records))
+    check.add_argument("--partial", action="store_true", help="check what an unfinished audit/run has completed")
+    check.set_defaults(run_command=lambda options: check_records(options.records, options.partial))
     for command in (local, submit):
         command.add_argument("--seed", type=int, default=1, help="default: 1")
         command.add_argument("--effectcert", type=Path, default=LAUNCHER, help="the launcher; default: this checkout's")

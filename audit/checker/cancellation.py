@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from audit.checker.history import History, Run
+from audit.client.submission import OWNER_TEAM
 
 
 def check_cancelled_run_aborted(history: History, run: Run) -> Iterator[str]:
@@ -18,3 +19,10 @@ def check_dequeued_runs_never_start(history: History) -> Iterator[str]:
     for name, run_ids in history.accepted_run_ids.items():
         if run_ids & history.dequeued_run_ids and name in history.started_submissions:
             yield f"submission {name} was reported as cancelled before its start, but its hosts ran"
+
+
+def check_canceller_named(history: History) -> Iterator[str]:
+    """No run of the audit reaches the duration at which the lab cancels it."""
+    for run_id, cancellers in sorted(history.cancellers_by_run.items()):
+        if cancellers != {OWNER_TEAM}:
+            yield f"run {run_id} had cancelledBy {sorted(map(str, cancellers))}, but only team {OWNER_TEAM} cancels"

@@ -21,6 +21,7 @@ from audit.checker import (
     scheduling,
     vacuity,
 )
+from audit.checker.experiment_attempts import list_experiment_attempts
 from audit.checker.history import History, Run
 from audit.checker.task import Task
 from audit.engine.settings import JsonObject
@@ -65,6 +66,7 @@ RUN_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
     integrity.check_stored_schedule,
     integrity.check_rules_version,
     integrity.check_certificate,
+    integrity.check_signed_certificate,
     liveness.check_runner_blocked_is_rerun,
     cancellation.check_cancelled_run_aborted,
     isolation.check_resource_limit,
@@ -76,10 +78,12 @@ HISTORY_CHECKS: list[Callable[[History], Iterator[str]]] = [
     reproducibility.check_seed_fixes_outcome,
     experiments.check_seed_fixes_experiments,
     cancellation.check_dequeued_runs_never_start,
+    cancellation.check_canceller_named,
     scheduling.check_late_agents_get_work,
     isolation.check_sandbox,
     probes.check_team_isolation,
     probes.check_invalid_requests_refused,
+    probes.check_team_limit,
     probes.check_api_available,
     probes.check_purge,
     probes.check_rollback,
@@ -121,7 +125,8 @@ def summarize_history(history: History) -> JsonObject:
         "tasks": dict(
             Counter(f"{'lost' if task.is_lost else 'sealed'} {'main' if task.is_main else 'cell'}" for task in tasks)
         ),
-        "attempts at experiments": sum(len(task.find_records("ExperimentStarted")) for task in tasks),
+        "attempts at experiments": sum(len(list_experiment_attempts(task)) for task in tasks),
+        "batches": sum(len(task.find_records("BatchStarted")) for task in tasks),
         "gateway requests": sum(len(task.calls) for task in tasks),
         "acknowledged attempts": sum(len(task.find_acked_effects()) for task in tasks),
         "acknowledged attempts of lost tasks": sum(len(task.find_acked_effects()) for task in tasks if task.is_lost),

@@ -60,6 +60,7 @@ class ProbeTopic(StrEnum):
     REPLAY = "replay"
     RESUMPTION = "resumption"
     ROLLBACK = "rollback"
+    TEAM_LIMIT = "team-limit"
     UPGRADE = "upgrade"
     VERIFICATION = "verification"
 
@@ -130,6 +131,8 @@ class History:
     planned_scenarios: dict[str, list[JsonObject]] = field(default_factory=dict)
     # The runs that the lab reported as cancelled before their start.
     dequeued_run_ids: set[str] = field(default_factory=set)
+    # Each `cancelledBy` of a status that had it or `cancelRequested`.
+    cancellers_by_run: dict[str, set[str | None]] = field(default_factory=dict)
     # The names of the submissions whose hosts started.
     started_submissions: set[str] = field(default_factory=set)
     # The agents that were added while the coordinators ran.

@@ -18,23 +18,35 @@ from audit.engine.settings import Guarantee, JsonObject, Variant
 RecordsByType = dict[str, list[JsonObject]]
 
 
-def read_records(records_directory: Path) -> RecordsByType:
+def read_records(records_directory: Path, is_partial: bool = False) -> RecordsByType:
     records: RecordsByType = defaultdict(list)
     for path in sorted(records_directory.glob("*.jsonl")):
-        for line in path.read_bytes().splitlines():
-            record = json.loads(line)
+        lines = path.read_bytes().splitlines(keepends=True)
+        # An audit that is still running can be in the middle of a line.
+        for record in (json.loads(line) for line in lines if line.endswith(b"\n") or not is_partial):
             records[record["type"]].append(record)
+    return _select_until_checkpoint(records) if is_partial else records
+
+
+def _select_until_checkpoint(records: RecordsByType) -> RecordsByType:
+    """At a checkpoint every run has been downloaded, and every fault has ended. A later timeout still counts."""
+    end_time = max((record["time"] for record in records["checkpoint"]), default=0)
+    for record_type in records.keys() - {"topology", "timeout"}:
+        records[record_type] = [record for record in records[record_type] if record["time"] <= end_time]
+    records["rounds"] = [{"names": record["completed_rounds"]} for record in records["checkpoint"]] or [{"names": []}]
     return records
 
 
-def load_history(records_directory: Path) -> History:
+def load_history(records_directory: Path, is_partial: bool = False) -> History:
+    """With `is_partial`, the history ends at the last checkpoint, and has only the rounds that were complete then."""
     public_key_path = (records_directory / "public-key.pem").resolve(strict=True)
-    records = read_records(records_directory)
+    records = read_records(records_directory, is_partial)
     if len(records["topology"]) != 1:
         raise ValueError(f"{records_directory}: expected one topology record, but found {len(records['topology'])}")
     topology = records["topology"][0]
     history = History(topology["shards"], topology["agents"], public_key_path)
-    history.rounds = {Round(name) for record in records["rounds"] for name in record["names"]} or set(Round)
+    if records["rounds"]:
+        history.rounds = {Round(name) for record in records["rounds"] for name in record["names"]}
     history.faults = [Fault(**record["fault"]) for record in records["fault"]]
     history.timeouts = [record["condition"] for record in records["timeout"]]
     history.api_errors = {f"{record['path']}: {record['status']} {record['body']}" for record in records["api-error"]}
@@ -43,6 +55,9 @@ def load_history(records_directory: Path) -> History:
     history.dequeued_run_ids = {
         record["run_id"] for record in records["status"] if record["body"].get("state") == "cancelled"
     }
+    for record in records["status"]:
+        if record["body"].get("cancelRequested") or record["body"].get("cancelledBy"):
+            history.cancellers_by_run.setdefault(record["run_id"], set()).add(record["body"].get("cancelledBy"))
     history.started_submissions = {record["submission"] for record in records["host-start"]}
     history.late_agents = {record["agent"] for record in records["join"]}
     history.sandbox_defects = {defect for record in records["host-start"] for defect in record["defects"]}

@@ -1,6 +1,8 @@
 """The certificate is signed with the lab's key, and commits to the verdict and to every byte of the evidence."""
 
+import base64
 import json
+import re
 import subprocess
 from collections.abc import Iterator
 
@@ -8,6 +10,7 @@ from audit.checker.bundle import compute_digest
 from audit.checker.history import History, Run
 
 RULES_VERSION = 5
+PEM_BLOCK = re.compile(r"-----BEGIN EFFECTCERT (\w+)-----(.*?)-----END EFFECTCERT \1-----", re.DOTALL)
 
 
 def check_bundle_format(_history: History, run: Run) -> Iterator[str]:
@@ -40,3 +43,14 @@ def check_certificate(history: History, run: Run) -> Iterator[str]:
             yield f"{key} is {certificate.get(key)} in the certificate and {run.verdict.get(key)} in the verdict"
     if certificate["certifying"] or run.verdict["certifying"]:
         yield "the run is marked as certifying, although its profile is weaker than certification"
+
+
+def check_signed_certificate(_history: History, run: Run) -> Iterator[str]:
+    """A customer gets only this file, so it must hold exactly the certificate and the signature."""
+    path = run.output_directory / "certificate.signed"
+    blocks = PEM_BLOCK.findall(path.read_text()) if path.exists() else []
+    expected = [("CERTIFICATE", path.with_suffix(".json")), ("SIGNATURE", path.with_suffix(".sig"))]
+    if [(label, base64.b64decode(text)) for label, text in blocks] != [
+        (label, file.read_bytes()) for label, file in expected
+    ]:
+        yield "certificate.signed is not certificate.json followed by certificate.sig"

@@ -24,6 +24,10 @@ def check_invalid_requests_refused(history: History) -> Iterator[str]:
     return _find_mismatches(history, ProbeTopic.INVALID_REQUEST)
 
 
+def check_team_limit(history: History) -> Iterator[str]:
+    return _find_mismatches(history, ProbeTopic.TEAM_LIMIT)
+
+
 def check_api_available(history: History) -> Iterator[str]:
     return _find_mismatches(history, ProbeTopic.AVAILABILITY)
 

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from audit.checker.experiment_attempts import format_key, list_experiment_attempts
-from audit.checker.history import History, Run
+from audit.checker.experiment_attempts import ExperimentAttempt, format_key, list_experiment_attempts
+from audit.checker.history import History, Run, find_repeated_steps
 from audit.checker.task import Task
 
 
@@ -49,14 +49,22 @@ def check_sealed_experiments_not_repeated(_history: History, run: Run) -> Iterat
 
 
 def _list_settled_experiments(task: Task) -> set[str]:
-    """An experiment that has landed in a batch may still have to run alone."""
-    attempts = (attempt for attempt in list_experiment_attempts(task) if attempt.batch_index is None)
-    last_attempts = {format_key(attempt.experiment): attempt for attempt in attempts}
+    last_attempts = {format_key(attempt.experiment): attempt for attempt in list_experiment_attempts(task)}
+    repeated_steps = find_repeated_steps(task.find_engine_attempts())
     return {
         key
         for key, attempt in last_attempts.items()
-        if attempt.has_landed() and not attempt.find_stalls_before(attempt.records[-1])
+        if attempt.has_landed()
+        and not attempt.find_stalls_before(attempt.records[-1])
+        and (attempt.batch_index is None or not _has_repeat_or_abandonment(attempt, repeated_steps))
     }
+
+
+def _has_repeat_or_abandonment(attempt: ExperimentAttempt, repeated_steps: set[str]) -> bool:
+    """In a batch, a sibling's fault can be the only explanation of either, and then the batch may run again."""
+    return any(record.attempt and record.attempt.logical_id in repeated_steps for record in attempt.records) or any(
+        record.event.get("abandonedSteps") for record in attempt.find_records("WorkflowCompleted")
+    )
 
 
 def check_task_counts(_history: History, run: Run) -> Iterator[str]:

@@ -7,7 +7,13 @@ from audit.checker.history import History, ProbeTopic, Round
 
 PROBE_TOPICS = {
     Round.CELLS: {ProbeTopic.REPLAY},
-    Round.RESTART: {ProbeTopic.ACCESS, ProbeTopic.INVALID_REQUEST, ProbeTopic.PURGE, ProbeTopic.VERIFICATION},
+    Round.RESTART: {
+        ProbeTopic.ACCESS,
+        ProbeTopic.INVALID_REQUEST,
+        ProbeTopic.TEAM_LIMIT,
+        ProbeTopic.PURGE,
+        ProbeTopic.VERIFICATION,
+    },
     Round.ROLLBACK: {ProbeTopic.ROLLBACK},
     Round.RESUMPTION: {ProbeTopic.RESUMPTION},
     Round.UPGRADE: {ProbeTopic.UPGRADE},

@@ -12,10 +12,9 @@ from audit.checker.history import ProbeTopic
 from audit.client.lab_api import RETRY_TIMEOUT_S, LabApi
 from audit.client.lab_client import LabClient
 from audit.client.probe_log import ProbeLog
-from audit.client.submission import Submission
+from audit.client.submission import OWNER_TEAM, Submission
 from audit.engine.settings import JsonObject
 
-OWNER_TEAM = "audit"
 OTHER_TEAM = "other"
 ADMIN_TEAM = "admin"
 UNKNOWN_CALLER = "unknown"
@@ -59,6 +58,7 @@ class Prober:
         run_id, run_request = next(iter(self._client.requests.items()))
         self._probe_access(run_id, run_request)
         self._probe_invalid_requests(run_request)
+        self._probe_team_limit(run_request)
         self._purge_run(run_id)
         self.probe_purged_runs()
 
@@ -148,6 +148,23 @@ class Prober:
             probe("/runs", [status], json.dumps(request).encode())
         probe("/runs", [400], b"{")
         probe("/builds", [422], b"not an archive")
+
+    def _probe_team_limit(self, run_request: JsonObject) -> None:
+        """The quiet window alone exceeds the default `limits.runDuration`."""
+        profile = json.loads(run_request["profileYaml"])
+        profile["windows"]["quietFloor"] = "3h"
+        request = run_request | {"idempotencyKey": "beyond-limit", "profileYaml": json.dumps(profile)}
+        response = self._apis[OWNER_TEAM].call_until_response("POST", "/runs", json.dumps(request).encode())
+        message = response.content.decode()
+        probe = partial(self._log.record_probe, ProbeTopic.TEAM_LIMIT, output=message)
+        probe("POST /runs with a quiet window of 3 h", [422], response.status)
+        probe("the refusal names the limit", [True], f"limits.byTeam.{OWNER_TEAM}.runDuration" in message)
+        listed_ids = {run["runId"] for run in self._read_json("/runs")["runs"]}
+        probe(
+            "the runs that the client does not know",
+            [[]],
+            sorted(listed_ids - self._client.observer.get_statuses().keys()),
+        )
 
     def _purge_run(self, run_id: str) -> None:
         """A damaged copy and a wrong digest come first, and must remove nothing."""

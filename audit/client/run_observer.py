@@ -2,7 +2,9 @@
 
 import json
 import random
+import sys
 import threading
+import time
 from http import HTTPStatus
 
 from audit.checker.bundle import compute_digest
@@ -69,6 +71,9 @@ class RunObserver:
         with self._lock:
             if not has_ended(self._statuses[run_id]):
                 self._statuses[run_id] = status
+                if "completion" in status:
+                    engine, outcome = status["submission"]["engine"], status["completion"]["outcome"]
+                    print(time.strftime("%X"), f"run {run_id} of {engine}: {outcome}", file=sys.stderr)
             if rerun_id := status.get("completion", {}).get("rerunId"):
                 self._statuses.setdefault(rerun_id, {})
         return status

@@ -8,6 +8,7 @@ from pathlib import Path
 from audit.engine.settings import ACK_TIMEOUT_S, Guarantee, JsonObject, Settings, Variant
 
 ENGINE_DIRECTORY = Path(__file__).parent.parent / "engine"
+OWNER_TEAM = "audit"
 LONG_STEP_COUNT = 6500
 SHORT_STEP_COUNT = 1700
 MINIMUM_PROVEN_RACES = 10

@@ -8,7 +8,8 @@ import subprocess
 from pathlib import Path
 
 from audit.client.lab_api import HttpClient
-from audit.client.prober import OTHER_TEAM, OWNER_TEAM
+from audit.client.prober import OTHER_TEAM
+from audit.client.submission import OWNER_TEAM
 from audit.engine.settings import JsonObject
 from audit.lab import disk, network
 from audit.lab.node import NODE_PORT, Node

@@ -105,6 +105,7 @@ class StageSchedule:
             )
             yield [self._client.submit_run(submission) for submission in submissions]
             self._client.download_runs()
+            self._log.append_record("checkpoint", completed_rounds=[])
 
     def _inject_fault(self, run_id: str, fault: StageFault, select_node: Callable[[JsonObject], Node]) -> None:
         status = self._client.wait_for_stage(run_id, fault.stage)

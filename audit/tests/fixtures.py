@@ -1,5 +1,6 @@
 """Builds evidence, certificates and histories that satisfy every check."""
 
+import base64
 import hashlib
 import json
 import struct
@@ -234,3 +235,7 @@ def write_certificate(run, key_path):
     (directory / "certificate.json").write_text(json.dumps(certificate))
     command = ["openssl", "pkeyutl", "-sign", "-rawin", "-in", "certificate.json", "-out", "certificate.sig"]
     subprocess.run([*command, "-inkey", key_path], cwd=directory, check=True)
+    with (directory / "certificate.signed").open("w") as signed:
+        for label, name in (("CERTIFICATE", "certificate.json"), ("SIGNATURE", "certificate.sig")):
+            text = base64.encodebytes((directory / name).read_bytes()).decode()
+            signed.write(f"-----BEGIN EFFECTCERT {label}-----\n{text}-----END EFFECTCERT {label}-----\n")

@@ -3,6 +3,7 @@
 from copy import deepcopy
 
 from audit.checker.history import Probe, ProbeTopic, Round
+from audit.checker.scheduling import check_sealed_experiments_not_repeated
 from audit.checker.vacuity import check_history_not_vacuous
 from audit.engine.settings import Guarantee, Variant
 from audit.tests.fixtures import (
@@ -13,6 +14,7 @@ from audit.tests.fixtures import (
     add_experiment_attempt,
     add_lost_task,
     add_refused_call,
+    add_stored_call,
     add_task,
     build_effect_call,
     build_fault,
@@ -131,6 +133,16 @@ class CellChecksTest(HistoryTestCase):
         sibling = BASE | {"injections": [{"point": REPLY, "action": "crash-host"}]}
         for name, event in [("BatchStarted", {"experiments": [sibling, EXPERIMENT]}), *events, ("ExperimentEnded", {})]:
             add_event(self.cell, name, event)
+
+    def test_reports_experiment_that_runs_again_after_its_batch_unless_the_batch_had_a_repeat(self):
+        self.add_attempt(cell=add_task(self.passed))
+        self.add_batch([(name, event | {"batchIndex": 1}) for name, event in list_applied_events(1)])
+        self.assertEqual(1, len(list(check_sealed_experiments_not_repeated(self.history, self.passed))))
+        end = self.cell.records.pop(next(reversed(self.cell.records)))
+        for execution_id in ("first", "second"):
+            add_stored_call(self.cell, build_effect_call(0, execution_id))
+        add_event(self.cell, end.type_name, end.event)
+        self.assertEqual([], list(check_sealed_experiments_not_repeated(self.history, self.passed)))
 
     def test_accepts_experiment_of_a_batch_only_by_its_own_records(self):
         self.add_batch([(name, event | {"batchIndex": 0}) for name, event in list_applied_events(1)])

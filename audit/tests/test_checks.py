@@ -4,7 +4,7 @@ from copy import deepcopy
 from dataclasses import replace
 from pathlib import Path
 
-from audit.checker.checks import HISTORY_CHECKS, RUN_CHECKS, TASK_CHECKS
+from audit.checker.checks import HISTORY_CHECKS, RUN_CHECKS, TASK_CHECKS, find_violations
 from audit.checker.history import Probe, ProbeTopic, ResourceRead, Round
 from audit.engine.settings import Guarantee, Variant
 from audit.tests.fixtures import (
@@ -341,7 +341,25 @@ class ChecksTest(HistoryTestCase):
 
     def test_reports_wrong_signature(self):
         (self.passed.output_directory / "certificate.sig").write_bytes(bytes(64))
-        self.assert_violations("check_certificate")
+        self.assert_violations("check_certificate", "check_signed_certificate")
+
+    def test_reports_signed_certificate_of_another_run_and_missing_one(self):
+        (self.failed.output_directory / "certificate.signed").replace(
+            self.passed.output_directory / "certificate.signed"
+        )
+        violations = [violation.check_name for violation in find_violations(self.history)]
+        self.assertEqual(["check_signed_certificate"] * 2, violations)
+
+    def test_reports_cancellation_that_names_no_team_or_another(self):
+        self.history.cancellers_by_run["run"] = {"audit"}
+        self.assert_violations()
+        for canceller in (None, "admin"):
+            self.history.cancellers_by_run["run"] = {"audit", canceller}
+            self.assert_violations("check_canceller_named")
+
+    def test_reports_accepted_run_beyond_team_limit(self):
+        self.add_probe(ProbeTopic.TEAM_LIMIT, 422, 201)
+        self.assert_violations("check_team_limit")
 
     def test_reports_altered_signed_file(self):
         (self.passed.output_directory / "verdict.json").write_bytes(b"other")
