@@ -32,13 +32,14 @@ record CausalRequests(RepeatHistory history, List<StoreRequest> requests) {
         return events;
     }
 
-    /** Lists how both executions claimed the step, and what its owners sent in between. */
+    /** Lists how both executions claimed the step, what its owners sent in between, and what let the later effect through. */
     private List<StoreRequest> selectRequests() {
         return Stream.of(
                         listClaimRequests(history.previous()),
                         selectLast(listOwnerRequests(), MAX_OWNER_REQUESTS),
                         selectLast(listStaleRequests(), MAX_OWNER_REQUESTS),
-                        listClaimRequests(history.repeat()))
+                        listClaimRequests(history.repeat()),
+                        selectLast(listRequestsBeforeLaterEffect(), MAX_CLAIM_REQUESTS))
                 .flatMap(List::stream)
                 .distinct()
                 .sorted(Comparator.comparingLong(request -> request.observed().firstTimeNs()))
@@ -95,6 +96,16 @@ record CausalRequests(RepeatHistory history, List<StoreRequest> requests) {
                 history.previous().executor().host(),
                 getTimeNs(history.previous().startIndex()),
                 getTimeNs(history.repeat().startIndex()));
+    }
+
+    /** A fence would have rejected one of these. */
+    private List<StoreRequest> listRequestsBeforeLaterEffect() {
+        StepExecution later =
+                history.previous().effectIndex() > history.repeat().effectIndex()
+                        ? history.previous()
+                        : history.repeat();
+        return listRequests(
+                later.executor().host(), getTimeNs(history.repeat().startIndex()), getTimeNs(later.effectIndex()));
     }
 
     private List<StoreRequest> listRequests(int host, long afterNs, long beforeNs) {

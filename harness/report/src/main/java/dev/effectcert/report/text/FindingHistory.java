@@ -198,6 +198,6 @@ public record FindingHistory(
                         .map(request -> "  %s: %s %s\n"
                                 .formatted(request.formatTime(), request.formatActor(), request.description()))
                         .collect(Collectors.joining(
-                                "", causalRequests.isEmpty() ? "" : "The requests that led to the repeat:\n", ""));
+                                "", causalRequests.isEmpty() ? "" : "The requests that preceded the repeat:\n", ""));
     }
 }

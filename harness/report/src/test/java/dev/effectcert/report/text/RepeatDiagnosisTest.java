@@ -88,6 +88,21 @@ class RepeatDiagnosisTest {
     }
 
     @Test
+    void shouldShowTheUnfencedWriteOfAnOwnerThatDeliversLast() {
+        FindingHistory history = describeHistory(
+                false,
+                "PAUSE_HOST@GATE@0",
+                ">CLAIM0 begin0 point0 PAUSE0 wait0 >CLAIM1 begin1 >COMMIT1 send1 >COMMIT0 send0 >DONE0");
+
+        assertThat(history.cause()).isEqualTo(LikelyCause.MISSING_FENCE);
+        assertThat(history.causalRequests().getLast())
+                .returns("host 0", StepEvent::formatActor)
+                .extracting(StepEvent::description)
+                .asString()
+                .contains("COMMIT");
+    }
+
+    @Test
     void shouldNumberBothClaimsAndTheWriteOfTheDisplacedOwner() {
         FindingHistory history = describeHistory(
                 true,
