@@ -296,7 +296,9 @@ class LabPageTest {
         RunStatus run = lab.awaitRun(submitRun(lab, build, 4));
         browser.driver.executeScript("location.hash = arguments[0]", "#/runs/" + run.runId());
         browser.awaitText("#run h1", "blocked");
-        browser.awaitText("#files", "Experiments landed: 0");
+        browser.awaitText("#files", "Experiments landed: 0", "Download certificate.signed");
+        // The example quotes the host's output.
+        browser.awaitText("#files .cause", "did not start", "Whose", "the manifest", MARKUP, "Next step");
         return build;
     }
 
