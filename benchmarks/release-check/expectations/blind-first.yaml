@@ -23,7 +23,7 @@ engines:
   - {engine: ../blind/first/ignored-checkpoint-rejection.yaml, outcome: fail, scenarios: [pause/after-claim]}
   - {engine: ../blind/first/lexicographic-recovery.yaml, outcome: fail, experiment: experiments/crash-at-step-13.json}
   - {engine: ../blind/first/non-atomic-claim.yaml, outcome: fail, profile: ../../engines/variants/selftest/profiles/short-load.yaml}
-  - {engine: ../blind/first/non-idempotent-publish.yaml, outcome: fail, profile: profiles/dropped-replies.yaml}
+  - {engine: ../blind/first/non-idempotent-publish.yaml, outcome: fail, experiment: experiments/retried-publish.json}
   - {engine: ../blind/first/periodic-checkpoint.yaml, outcome: fail, experiment: experiments/crash-at-step-13.json}
   - {engine: ../blind/first/process-scoped-token.yaml, outcome: fail, profile: ../../engines/variants/selftest/profiles/short-load.yaml}
   - {engine: ../blind/first/receipt-scoped-deduplication.yaml, outcome: fail, scenarios: [pause/after-claim]}
