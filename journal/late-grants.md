@@ -45,6 +45,8 @@ The stored evidence of all four blocked replays now fails.
 | With the second option alone | 0 | 2,761 of 51,999 | 4,099 of 9,145 |
 | With all changes | 0 | 2,761 | 4,100 |
 
+The two further modes, with 50,000 histories each, had no wrong verdict either. In new replays of that experiment, 6.7.16 fails, and BullMQ 6.9.14 and Temporal pass.
+
 ## What remains
 
 A correct engine now fails if all of these coincide: it claims ahead through long polls, one process loses the same step twice, the second time only because the store delayed that poll's reply and no other

@@ -28,15 +28,17 @@ enumerator produces, and replayed. 47 of 54 guesses failed their engine at once.
 | Both expiring deduplications | A resubmission after an outage | A cell's own later resubmissions, so they keep a filter |
 | BullMQ 6.7.16 | A pause that displaces the owner, which both judges leave `blocked` | The same sequence with a partition |
 
-An engine whose experiment names a message keeps a filter, since a change to the shapes would invalidate a stored one.
+An engine whose experiment names a message keeps a filter, since a change to the shapes would invalidate a stored one. `non-idempotent-publish` is the exception, because it needs a new cell.
 
 ## Three misses of the first whole check
 
 | Engine | Got | Cause | Change | Now |
 |---|---|---|---|---|
 | BullMQ 6.7.16 | `blocked`, 3 of 3 | [Two doubts about long polls](late-grants.md) | The judge | `fail` |
-| `non-idempotent-publish` | `blocked` | The experiment's second fault held a request for 93 ms, just after the effect. It was a claim, but no record shows that it was not the completion write | A filter for the lost reply alone, which today's rule for a host that has reconnected convicts | `fail` in 5 of 5 replays of that experiment |
+| `non-idempotent-publish` | `blocked` | The experiment's second fault held a request for 93 ms, just after the effect. It was a claim, but no record shows that it was not the completion write | The lost reply alone, which today's rule for a host that has reconnected convicts | `fail` in 5 of 5 replays |
 | `asynchronous-commit` | `pass`, 3 of 5 | Its store commits once a second, and the replay's one crash came 160 to 190 ms after the submission | A short load with its crash of the services, and that experiment | `fail` in 6 of 6 runs |
+
+A filter for that lost reply gave `blocked` in 3 of 3 runs. Its cell had run other experiments, so the host had spare connections and opened no new one. No record then shows that it had recovered from the reset.
 
 The judge could ignore a held request that the races prove to be a claim. That would not have helped, since this hold was not classed as one, so the case is listed as a limit.
 
