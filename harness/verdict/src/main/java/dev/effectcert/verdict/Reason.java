@@ -16,7 +16,7 @@ import dev.effectcert.verdict.text.Messages;
 public enum Reason {
     REPEATED_EFFECT(
             UNMET,
-            "A step was witnessed under more than one delivery or execution.",
+            "A step had more than one effect: they differ in deliveryId or executionId.",
             "Read the step's history. If several racers won, make the claim atomic."
                     + " If a fault or a resubmission came between, resend the committed delivery"
                     + " instead of running the step again."),
@@ -46,7 +46,7 @@ public enum Reason {
 
     NOT_JUDGED(RUNNER_BLOCKED, "The harness did not judge the evidence.", Advice.RUN_AGAIN),
     HARNESS_FAILED(RUNNER_BLOCKED, "The run was cancelled, or a part of the harness failed.", Advice.RUN_AGAIN),
-    STREAM_DEFECTIVE(RUNNER_BLOCKED, "An evidence stream is missing, damaged or not closed.", Advice.RUN_AGAIN),
+    STREAM_DEFECTIVE(RUNNER_BLOCKED, "A file of the evidence is missing, damaged or not closed.", Advice.RUN_AGAIN),
     RECORDS_MISSING(RUNNER_BLOCKED, "An agent's records have a gap or do not end with its seal.", Advice.RUN_AGAIN),
     CHECKER_FAILED(RUNNER_BLOCKED, "The judge did not finish checking this requirement.", Advice.REPORT_DEFECT),
     CANARY_INFLATED(
@@ -54,22 +54,25 @@ public enum Reason {
             "A canary shows more duplicates than were planted, so no finding can be trusted.",
             Advice.REPORT_DEFECT),
     CANARY_MISMATCH(RUNNER_BLOCKED, "A canary's effects or attempts differ from those planted.", Advice.REPORT_DEFECT),
-    FAULT_LOG_MISMATCH(RUNNER_BLOCKED, "The fault log contradicts the plan.", Advice.REPORT_DEFECT),
+    FAULT_LOG_MISMATCH(RUNNER_BLOCKED, "The recorded faults differ from the planned ones.", Advice.REPORT_DEFECT),
     PLAN_INCOMPLETE(RUNNER_BLOCKED, "The harness left out a planned part of the run.", Advice.RUN_AGAIN),
     EVIDENCE_INCOMPLETE(
             RUNNER_BLOCKED,
             "This requirement cannot be judged, because evidence-complete is not met.",
             Advice.RUN_AGAIN),
-    CONTROL_RACE_MISSED(RUNNER_BLOCKED, "The harness did not catch its own read-then-write racers.", Advice.RUN_AGAIN),
+    CONTROL_RACE_MISSED(
+            RUNNER_BLOCKED,
+            "The harness raced a deliberately broken claim of its own and saw no duplicate, so its races prove nothing.",
+            Advice.RUN_AGAIN),
     QUIET_NOT_OBSERVED(RUNNER_BLOCKED, "The run was sealed without a full quiet window.", Advice.RUN_AGAIN),
     HARNESS_STALLED(
             RUNNER_BLOCKED,
-            "The condition was not shown, and a stall of the harness may be the cause.",
+            "A requirement was not shown to hold, and a stall of the harness may be the cause.",
             Advice.RUN_AGAIN),
 
     REPEAT_DURING_LAB_NOISE(
             RUNNER_BLOCKED,
-            "A step ran again, and a stall or a late ack of the lab may have cost an execution its step.",
+            "A step ran again, possibly only because the harness stalled or acknowledged an effect late.",
             "Run again with the same seed, on a machine with more idle cores."),
     EXPERIMENT_DISTURBED(
             RUNNER_BLOCKED, "The harness stalled during too many attempts at an experiment.", Advice.RUN_AGAIN),
@@ -231,7 +234,7 @@ public enum Reason {
     TOO_FEW_RACES(
             UNOBSERVABLE,
             INTEGRATION,
-            "Too few races were proven, overall or at the widest width.",
+            "Too few races were proven, overall or with the most executors.",
             "Make every dispatched executor enter the claim and report its result within windows.barrierTimeout."),
     PROCESS_FAILED(
             UNOBSERVABLE,
@@ -277,7 +280,7 @@ public enum Reason {
     TOO_FEW_FAULT_HITS(
             UNOBSERVABLE,
             INTEGRATION,
-            "Too few faults landed on a step in flight.",
+            "Too few faults hit a step while it was running.",
             "Run a dispatched step on the host that won it, and make a gated step's body wait for /v1/gate-entries."),
     RECOVERY_NOT_OBSERVED(
             UNOBSERVABLE,
@@ -292,13 +295,13 @@ public enum Reason {
     SCENARIO_NOT_STAGED(
             UNOBSERVABLE,
             INTEGRATION,
-            "No attempt at a scenario forced the interleaving that it tests.",
+            "A scenario never landed: in none of its attempts did its faults hit the step as planned.",
             "Make a gated step's body call /v1/gate-entries, and recover an interrupted step within recoveryDeadline."),
     EXPERIMENT_NOT_LANDED(
             UNOBSERVABLE,
             UNDETERMINED,
             "A required experiment never landed: its point was not reached, its action was not applied, or the engine stalled in every attempt.",
-            "Pass the experiment's id to the command explain, which lists its attempts. If a host stalled or exited, read its output in logs/. If the engine only did not send the targeted request, run again, and report a recurrence to the maintainers of effectcert."),
+            "Pass the experiment's id to the command explain, which lists its attempts. If a host stalled or exited, read its output in logs/. If the engine sends the targeted request only sometimes, run again, and tell the maintainers of effectcert if this recurs."),
     HORIZON_EXCEEDED(
             UNOBSERVABLE,
             ENGINE,
@@ -309,7 +312,9 @@ public enum Reason {
     /** The reason of a finding only: its requirement is {@link #SATISFIED}. */
     EXPLAINED_REPEAT(MET, "A step ran again under the same logicalId, to replace an execution that was lost.", ""),
     AVOIDABLE_REPEAT(
-            MET, "A step ran again after a loss that left its executor the lease, so a retry would have sufficed.", ""),
+            MET,
+            "A step ran again after a fault, although its executor still had the lease and could have retried instead.",
+            ""),
     NOT_REPLAYED(INAPPLICABLE, "A replay of one experiment does not test this requirement.", ""),
     CAPABILITY_NOT_TESTED(INAPPLICABLE, "The profile selects no experiment on the capability.", ""),
     CAPABILITY_NOT_DECLARED(INAPPLICABLE, "The manifest does not declare the capability.", "");
