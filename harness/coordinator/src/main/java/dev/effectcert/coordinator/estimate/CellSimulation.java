@@ -78,9 +78,14 @@ final class CellSimulation {
                 runRound(work, time);
             }
         }
+        // The scheduler drains a cell with much to restage early, so the cells end together.
+        double meanEndTime = cells.stream()
+                .mapToDouble(cell -> cell.freeTime() + cell.restagingSeconds())
+                .average()
+                .orElse(0);
         // Durations scatter and attempts are repeated, so the last of many cells ends about a round later than the
         // mean.
-        return endTime
+        return Math.max(endTime, meanEndTime)
                 + (roundCount == 0 ? 0 : roundSeconds / roundCount) * Math.min(1, roundCount / (double) cells.size());
     }
 
@@ -105,11 +110,10 @@ final class CellSimulation {
         double seconds = estimateRound(work.item());
         roundCount++;
         roundSeconds += seconds;
-        Cell next = new Cell(
-                Math.max(cell.freeTime(), time) + seconds,
-                cell.restagingSeconds() + (model.getDurations().isRestaged(work.item()) ? seconds : 0));
+        double restagingSeconds = model.getDurations().isRestaged(work.item()) ? seconds : 0;
+        Cell next = new Cell(Math.max(cell.freeTime(), time) + seconds, cell.restagingSeconds() + restagingSeconds);
         cells.add(next);
-        endTime = Math.max(endTime, next.freeTime() + next.restagingSeconds());
+        endTime = Math.max(endTime, next.freeTime() + restagingSeconds);
         addFollowUps(work.item(), work.roundCount() - 1, next.freeTime());
     }
 

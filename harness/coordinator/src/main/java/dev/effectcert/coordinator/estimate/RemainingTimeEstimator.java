@@ -17,6 +17,9 @@ public final class RemainingTimeEstimator {
     private static final double GROWTH_INTERVAL = 5;
 
     private static final double SLOT_SMOOTHING_INTERVAL = 20;
+    /** Experiments that restart hosts come together, and lower the number of working cells only while they last. */
+    private static final double SLOT_DIP_SMOOTHING_INTERVAL = 120;
+
     private static final double RATE_SMOOTHING_INTERVAL = 10;
 
     /**
@@ -37,6 +40,9 @@ public final class RemainingTimeEstimator {
     private final ItemTimer timer;
     private final QuietTimer quiet;
     private double slotCount;
+    /** For how long {@code slotCount} has been measured. */
+    private double measuredSeconds;
+
     private int peakWorkingCount;
     private double peakTime;
     private double loadStartTime = Double.NaN;
@@ -85,7 +91,13 @@ public final class RemainingTimeEstimator {
                 && state.queuedItems().stream().noneMatch(WorkItem::needsMachines)
                 && !(hasRunningTrace(cells) && state.queuedItems().stream().allMatch(WorkItem::awaitsTraces));
         if (workingCount > slotCount || (isSaturated && now - peakTime > GROWTH_INTERVAL)) {
-            slotCount += Math.min(1, interval / SLOT_SMOOTHING_INTERVAL) * (workingCount - slotCount);
+            measuredSeconds += interval;
+            // A fall to below a half is a wrong first guess, or the arrival of other runs.
+            boolean isDip = workingCount < slotCount && 2 * workingCount >= slotCount;
+            double smoothingInterval = isDip
+                    ? Math.clamp(measuredSeconds, SLOT_SMOOTHING_INTERVAL, SLOT_DIP_SMOOTHING_INTERVAL)
+                    : SLOT_SMOOTHING_INTERVAL;
+            slotCount += Math.min(1, interval / smoothingInterval) * (workingCount - slotCount);
         }
     }
 
