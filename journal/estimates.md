@@ -57,3 +57,21 @@ Without batches, the model gives 1,207 s for db-scheduler's `certification` on 3
 
 **Not solved:** nothing tells the rate of an engine's load before it runs, so the estimate for Temporal's `certification` is far too low until then. The output therefore names the assumed rate.
 A burst in `check`, on two cold hosts, would show a slow server, but would underrate every other engine about tenfold. It was not built.
+
+## Replaying recorded runs
+
+A temporary patch wrote each input of the estimator to a file, so that a change could be tried on the same run in seconds. Both runs are 10% of `thorough`, with seed 1 on 4 cores.
+The samples are 2 s apart, from the last trace until 10 s before the end.
+
+| Estimator | BullMQ, 221 s | DBOS, 300 s |
+|---|---|---|
+| As before | 68 of 72 within 30%; 7% low to 37% high | 52 of 101; 1% low to 86% high |
+| A fall of the working cells is smoothed over 120 s, not 20 s | 71; 7% low to 32% high | 71; 1% low to 58% high |
+| And the cells restage together | 72; 15% low to 16% high | 101; 14% low to 30% high |
+| **The same, but a fall to below a half is followed within 20 s** (chosen) | 72; 15% low to 19% high | 92; 14% low to 43% high |
+
+I had expected the planned durations to be wrong, but their ratios stayed between 0.83 and 1.09. The model added each cell's restaging to its last item, although the scheduler drains a cell with much to restage early.
+And the experiments that restart hosts come together and lower the number of working cells, which the model took for lasting.
+
+The third row is the best on these runs, but in a shared lab a run may get 8 cells where the model guessed 256, and it would need minutes to notice. Dropping the last cell's extra round changed little.
+**These two runs chose the changes, so they are no test of them.**
