@@ -34,7 +34,8 @@ CORES_PER_AGENT = max(1, len(CORES) // 4)
 AGENT_CORES = {name: CORES[index * CORES_PER_AGENT :][:CORES_PER_AGENT] for index, name in enumerate(AGENTS)}
 DAEMON_CORES = CORES[len(AGENTS) * CORES_PER_AGENT :]
 ARRIVAL_INTERVAL_S = 1.4
-LATE_RUN_COUNT = 2
+LATE_RUN_COUNT = 3
+LATE_RUN_INTERVAL_S = 45
 OUTAGE_S = 15
 FAILURE_INTERVAL_S = 10
 SHORT_PROFILE = (HOME / "engines/variants/selftest/profiles/short-load.yaml").read_text()
@@ -181,9 +182,10 @@ def fail_nodes(processes: dict[str, subprocess.Popen[bytes]], submissions: list[
 
 
 def follow_runs(build_ids: list[str], failures: Future[None]) -> list[dict[str, Any]]:
-    """Samples the lab until all runs have ended. A late run is submitted when only large ones are left."""
+    """Samples the lab until all runs have ended. The late runs are submitted once no small run is queued."""
     samples: list[dict[str, Any]] = []
     late_indexes, deadline_s = list(range(BUILD_COUNT, len(BUILDS))), time.monotonic() + TIMEOUT_S
+    next_late_s = 0.0
     with (DIRECTORY / "samples.jsonl").open("w", buffering=1) as output:
         while time.monotonic() < deadline_s:
             runs = call_api("/runs?limit=200")[1]["runs"]
@@ -194,7 +196,9 @@ def follow_runs(build_ids: list[str], failures: Future[None]) -> list[dict[str, 
                 failures.result()
                 if not open_runs and not late_indexes:
                     break
-                if late_indexes and all(BUILDS[get_index(run)].profile == "large" for run in open_runs):
+                queued_profiles = {BUILDS[get_index(run)].profile for run in open_runs if run["state"] == "queued"}
+                if late_indexes and queued_profiles <= {"large"} and time.monotonic() >= next_late_s:
+                    next_late_s = time.monotonic() + LATE_RUN_INTERVAL_S
                     index = late_indexes.pop(0)
                     submit_run(index, build_ids[index])
             time.sleep(1)

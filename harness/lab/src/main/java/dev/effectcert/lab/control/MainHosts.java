@@ -20,8 +20,7 @@ record MainHosts(TaskStore tasks) {
                 .filter(TaskRecord::hasMainWork)
                 .toList();
         if (mainTasks.isEmpty()) {
-            return run.listShares().stream()
-                    .collect(Collectors.toMap(Allocation.Share::address, Allocation.Share::hosts));
+            return countAllocatedHosts(run);
         }
         List<TaskMember> members =
                 mainTasks.getLast().holdsLease() ? mainTasks.getLast().members() : List.of();
@@ -34,5 +33,9 @@ record MainHosts(TaskStore tasks) {
                                 index,
                                 members.size(),
                                 mainTasks.getLast().hasServiceAgent())));
+    }
+
+    static Map<Address, Integer> countAllocatedHosts(RunRecord run) {
+        return run.listShares().stream().collect(Collectors.toMap(Allocation.Share::address, Allocation.Share::hosts));
     }
 }

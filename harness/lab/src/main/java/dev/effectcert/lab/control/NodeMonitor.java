@@ -13,7 +13,6 @@ import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.lab.queue.AgentPool;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RunRecord;
-import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.transport.Address;
@@ -136,7 +135,8 @@ final class NodeMonitor implements AutoCloseable {
             NodeHealth.AgentDetails details = health.agent();
             if (health.healthy() && details != null) {
                 agents.add(new AgentPool.Agent(node.name(), node.address(), details.coreCount(), details.capacity())
-                        .withUsage(sumUsage(node, spec -> !spec.isSmall()), sumUsage(node, RunSpec::isSmall)));
+                        .withUsage(
+                                sumAdmissions(node, /* isSmall= */ false), sumAdmissions(node, /* isSmall= */ true)));
             }
         }
         return new AgentPool(agents);
@@ -199,7 +199,7 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private NodeStatus describeNode(NodeConfig node) {
-        return describeNode(node, getHealth(node), node.getRole() == NodeRole.AGENT ? sumUsage(node, _ -> true) : null);
+        return describeNode(node, getHealth(node), node.getRole() == NodeRole.AGENT ? sumUsage(node) : null);
     }
 
     static NodeStatus describeNode(NodeConfig node, NodeHealth health, @Nullable Capacity used) {
@@ -226,13 +226,32 @@ final class NodeMonitor implements AutoCloseable {
                         .anyMatch(share -> share.agent().equals(agent.name())));
     }
 
-    private Capacity sumUsage(NodeConfig agent, Predicate<RunSpec> isCounted) {
+    private Capacity sumUsage(NodeConfig agent) {
         int hostCount = store.listRunsOnAgents()
-                .filter(run -> isCounted.test(run.spec()))
                 .mapToInt(run -> mainHosts.countHosts(run).getOrDefault(agent.address(), 0))
                 .sum();
-        return new Capacity(hostCount, (int)
-                listRunsOn(agent).filter(run -> isCounted.test(run.spec())).count());
+        return new Capacity(hostCount, (int) listRunsOn(agent).count());
+    }
+
+    private Capacity sumAdmissions(NodeConfig agent, boolean isSmall) {
+        Predicate<RunRecord> isCounted = run -> run.spec().isSmall() == isSmall;
+        int hostCount = store.listRunsOnAgents()
+                .filter(isCounted)
+                .mapToInt(run -> countAdmittedHosts(run).getOrDefault(agent.address(), 0))
+                .sum();
+        return new Capacity(hostCount, (int) listRunsOn(agent).filter(isCounted).count());
+    }
+
+    /**
+     * The scheduler may choose other agents than the admission did. Hosts still count where their run does, or one agent would have room only for
+     * hosts, and another only for a run. They count where they are only while an agent of the admission is unhealthy.
+     */
+    private Map<Address, Integer> countAdmittedHosts(RunRecord run) {
+        Map<Address, Integer> current = mainHosts.countHosts(run);
+        boolean areAgentsHealthy = run.listShares().stream()
+                .allMatch(share ->
+                        reports.getOrDefault(share.agent(), UNREACHABLE).healthy());
+        return areAgentsHealthy && !current.isEmpty() ? MainHosts.countAllocatedHosts(run) : current;
     }
 
     private void pollNode(NodeConfig node) {

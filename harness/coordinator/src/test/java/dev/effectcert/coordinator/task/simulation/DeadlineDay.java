@@ -133,7 +133,7 @@ final class DeadlineDay {
         }
     }
 
-    /** As in a lab, a run counts on the agents of its admission until it ends, and its hosts count where they are. */
+    /** As in a lab, a run counts on the agents of its admission until it ends, and its hosts until its main task does. They count where they are only while one of those agents is down. */
     private MainPool createPool() {
         Map<String, MainPool.Machine> machines = new LinkedHashMap<>();
         simulation.agents.forEach((name, agent) -> {
@@ -162,7 +162,10 @@ final class DeadlineDay {
                 .filter(TaskRecord::hasMainWork)
                 .reduce((_, last) -> last)
                 .orElse(null);
-        if (task == null) {
+        if (task == null
+                || (task.holdsLease()
+                        && run.shares.stream()
+                                .allMatch(share -> simulation.agents.get(share.address()).process.isAlive))) {
             return run.shares;
         }
         List<MainPool.Share> shares = new ArrayList<>();
