@@ -70,6 +70,7 @@ public record Cause(
     private static boolean followsFrom(Reason reason, Reason earlier) {
         return switch (reason) {
             case EVIDENCE_INCOMPLETE -> earlier.getStatus() == Status.RUNNER_BLOCKED;
+            case RECORDS_MISSING -> earlier == Reason.HARNESS_FAILED || earlier == Reason.STREAM_DEFECTIVE;
             case WORK_SKIPPED -> earlier.getStatus() != Status.UNOBSERVABLE || ABORTS.contains(earlier);
             case NOTHING_DELIVERED -> earlier == Reason.INVALID_REQUEST || ABORTS.contains(earlier);
             case RUN_ABANDONED -> earlier == Reason.NOTHING_DELIVERED || earlier == Reason.CLAIM_NOT_PROBED;

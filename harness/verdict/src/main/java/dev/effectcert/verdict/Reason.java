@@ -16,7 +16,7 @@ import dev.effectcert.verdict.text.Messages;
 public enum Reason {
     REPEATED_EFFECT(
             UNMET,
-            "A step had more than one effect: they differ in deliveryId or executionId.",
+            "A step had several effects, which differ in deliveryId or executionId.",
             "Read the step's history. If several racers won, make the claim atomic."
                     + " If a fault or a resubmission came between, resend the committed delivery"
                     + " instead of running the step again."),

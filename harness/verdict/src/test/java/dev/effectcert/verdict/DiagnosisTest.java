@@ -81,6 +81,18 @@ class DiagnosisTest {
     }
 
     @Test
+    void shouldNotListTheRecordsOfALostStreamAsAnotherCause() {
+        Verdict verdict = History.create().removeStream(new StreamId(1, 0, 1)).judgeRun();
+
+        assertThat(verdict.diagnoseResults().causes().getFirst())
+                .returns(Reason.STREAM_DEFECTIVE, Cause::reason)
+                .returns(Party.HARNESS, Cause::party);
+        assertThat(verdict.diagnoseResults().causes())
+                .extracting(Cause::reason)
+                .doesNotContain(Reason.RECORDS_MISSING, Reason.EVIDENCE_INCOMPLETE);
+    }
+
+    @Test
     void shouldSayWhetherThereWasADuplicate() {
         assertThat(getDuplicateStatus(repeatStep())).isEqualTo(DuplicateStatus.FORBIDDEN);
         assertThat(getDuplicateStatus(repeatStep().addEvents(2500, 0, new HostStalled(A, 2_000_000_000L))))
