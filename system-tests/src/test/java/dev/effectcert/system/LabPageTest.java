@@ -36,17 +36,6 @@ class LabPageTest {
     private static final String CERTIFIED_ENGINE = "certified-engine";
     private static final String CERTIFIED_DIGEST = "sha256:" + "0".repeat(64);
 
-    /** A finished run without files. */
-    private static final String CERTIFIED_RUN = """
-            {"formatVersion": 4, "rolledBack": true, "archives": {},
-             "spec": {"runId": "stored", "queuedAt": "2000-01-01T00:00:00Z", "attempt": 1, "groupSizes": [],
-                      "submission": {"team": "red", "engine": "%s", "buildDigest": "%s", "profile": "certification"},
-                      "buildId": "", "archiveDigest": "", "requestDigest": "", "profileDigest": "%s"},
-             "allocation": {"startedAt": "2000-01-01T00:00:00Z", "shares": [], "laneCount": 1},
-             "completion": {"finishedAt": "2000-01-01T01:00:00Z", "outcome": "pass", "certifying": true,
-                            "summary": "", "evidenceDigest": "", "rulesVersion": %s}}
-            """;
-
     /** Has long names, a hard link to an omitted file, a listed link and an internal one. */
     private static final String CREATE_ARCHIVES = """
             cp -r build second
@@ -365,8 +354,15 @@ class LabPageTest {
         lab.startNode(LabFixture.AGENT);
         lab.editRuns(store -> {
             String profileDigest = store.addProfile(Profiles.load(Profiles.CERTIFICATION));
-            String json =
-                    CERTIFIED_RUN.formatted(CERTIFIED_ENGINE, CERTIFIED_DIGEST, profileDigest, Verdict.RULES_VERSION);
+            String json = """
+                    {"formatVersion": 4, "rolledBack": true, "archives": {},
+                     "spec": {"runId": "stored", "queuedAt": "2000-01-01T00:00:00Z", "attempt": 1, "groupSizes": [],
+                              "submission": {"team": "red", "engine": "%s", "buildDigest": "%s", "profile": "certification"},
+                              "buildId": "", "archiveDigest": "", "requestDigest": "", "profileDigest": "%s"},
+                     "allocation": {"startedAt": "2000-01-01T00:00:00Z", "shares": [], "laneCount": 1},
+                     "completion": {"finishedAt": "2000-01-01T01:00:00Z", "outcome": "pass", "certifying": true,
+                                    "summary": "", "evidenceDigest": "", "rulesVersion": %s}}
+                    """.formatted(CERTIFIED_ENGINE, CERTIFIED_DIGEST, profileDigest, Verdict.RULES_VERSION);
             store.restoreRun("stored", _ -> RunRecord.FORMAT.decodeValue(json));
         });
         for (String coordinator : LabFixture.COORDINATORS) {
