@@ -39,6 +39,7 @@ An engine whose experiment names a message keeps a filter, since a change to the
 | `asynchronous-commit` | `pass`, 3 of 5 | Its store commits once a second, and the replay's one crash came 160 to 190 ms after the submission | A short load with its crash of the services, and that experiment | `fail` in 6 of 6 runs |
 
 A filter for that lost reply gave `blocked` in 3 of 3 runs. Its cell had run other experiments, so the host had spare connections and opened no new one. No record then shows that it had recovered from the reset.
+A whole `thorough` still fails that engine, on both of seeds 1 and 2, after about 320 experiments. There a delay of the completion write for all of `recoveryDeadline` convicts it, among others.
 
 The judge could ignore a held request that the races prove to be a claim. That would not have helped, since this hold was not classed as one, so the case is listed as a limit.
 
