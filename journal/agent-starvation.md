@@ -42,3 +42,8 @@ A blind engine with six members a cell still had one stall of 3 s on 5 cores. Te
 The agent now admits no job above its minimum while the mean slowdown is 2.5 or more. That has a unit test, and was not measured. The gateways' event loops did not stall then, so blocked carrier threads or waits for the broker are further suspects.
 
 The trial's run was not repeated. Without autogroups, each thread of the agent already weighs as much as one of a host; that case was not measured.
+
+## Two cores
+
+In a fresh clone on 2 cores, a lab's `quick` run of `per-executor-id` finished 16 of 56 scenarios in 5 minutes, with 41 retries and an agent stall of 0.6 to 0.9 s about every 4 s.
+The minimum of six cells for scenarios overrode the limit after a stall. That minimum now falls with the limit, down to one cell for each core, so machines with six cores or more are unaffected.

@@ -255,13 +255,16 @@ public final class CellCapacity {
 
     /** Before a load, every experiment waits for the traces. Without main work, each processor that a thread can really get takes a cell. */
     private int getMinBusyCount() {
-        return mainTasks.isEmpty()
-                ? (int) Math.ceil(machine.getCoreCount() / meanSlowdown)
-                : mainTasks.stream()
-                        .mapToInt(task -> task.isAwaitingScenarios
-                                ? MIN_SCENARIO_CELLS
-                                : Math.min(getMaxStartingCount(), MIN_SCENARIO_CELLS))
-                        .sum();
+        if (mainTasks.isEmpty()) {
+            return (int) Math.ceil(machine.getCoreCount() / meanSlowdown);
+        }
+        int count = mainTasks.stream()
+                .mapToInt(task -> task.isAwaitingScenarios
+                        ? MIN_SCENARIO_CELLS
+                        : Math.min(getMaxStartingCount(), MIN_SCENARIO_CELLS))
+                .sum();
+        // On a small machine these cells alone can stall the agent, and so discard each other's attempts.
+        return (int) Math.min(count, Math.max(machine.getCoreCount(), backoff.computeLimit()));
     }
 
     /** For equal delays, a queue's spare servers need only grow with the square root of their number. Main work gets the full margin. */

@@ -100,6 +100,20 @@ class CellCapacityTest {
     }
 
     @Test
+    void shouldOfferFewerScenarioCellsAfterAStallOfASmallMachine() {
+        machine.coreCount = 2;
+        machine.processorLoad = 1;
+        CellCapacity smallCapacity = new CellCapacity(24, machine, () -> freeDiskMib << 20);
+        smallCapacity.addMainTask().setAwaitingScenarios(true);
+        CellCapacity.CellTask stalledCell = smallCapacity.addCellTask();
+        assertThat(smallCapacity.measureOffer().slotCount()).isEqualTo(6);
+
+        stalledCell.noteLabStall();
+
+        assertThat(smallCapacity.measureOffer().slotCount()).isBetween(2, 5);
+    }
+
+    @Test
     void shouldLimitSlotsAndConcurrentStarts() {
         addCells(19, State.WORKING);
         addCells(3, State.STARTING);

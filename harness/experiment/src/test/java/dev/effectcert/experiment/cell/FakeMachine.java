@@ -5,6 +5,7 @@ import java.util.function.DoubleSupplier;
 
 /** A machine of 16 cores whose measurements the test sets. */
 final class FakeMachine implements Machine {
+    int coreCount = 16;
     volatile double processorLoad;
     volatile double slowdown = 1;
     volatile double descriptorUsage;
@@ -12,7 +13,7 @@ final class FakeMachine implements Machine {
 
     @Override
     public int getCoreCount() {
-        return 16;
+        return coreCount;
     }
 
     @Override
