@@ -94,7 +94,7 @@ public final class RunDirectory implements AutoCloseable {
     public void deleteData() throws IOException {
         for (Path directory : List.of(data, root.resolve("sandbox"))) {
             if (Files.exists(directory)) {
-                PathUtils.deleteDirectory(directory);
+                ParallelDeletion.deleteDirectory(directory);
             }
         }
     }

@@ -37,6 +37,31 @@ class RunDirectoryTest {
     }
 
     @Test
+    void shouldDeleteTheDataOfEveryProcessAndFollowNoLink(@TempDir Path root) throws IOException {
+        Path outside = root.resolve("outside");
+        Path outsideFile = Files.writeString(
+                Files.createDirectories(outside.resolve("nested")).resolve("file"), "private");
+        RunDirectory directory = new RunDirectory(root.resolve("run"));
+        Files.writeString(directory.getOutputFile("cell-0-store"), "started");
+        for (int cell = 0; cell < 8; cell++) {
+            Path data = directory.createDataDirectory("cell-" + cell + "-store");
+            Path tables = Files.createDirectories(data.resolve("cluster/tables"));
+            for (Path parent : List.of(data, tables)) {
+                Files.createFile(parent.resolve("file"));
+                Files.createSymbolicLink(parent.resolve("link"), outside);
+            }
+        }
+        Files.createSymbolicLink(root.resolve("run/data/link"), outside);
+        Files.createSymbolicLink(root.resolve("run/sandbox"), root);
+
+        directory.deleteData();
+
+        assertThat(root.resolve("run").toFile().list()).containsExactlyInAnyOrder("output", "logs");
+        assertThat(directory.getOutputFile("cell-0-store")).hasContent("started");
+        assertThat(outsideFile).hasContent("private");
+    }
+
+    @Test
     void shouldKeepTheLogsOfEveryProcessAndReportThoseAboveTheLimit(@TempDir Path root) throws IOException {
         RunDirectory directory = new RunDirectory(root);
         Map<String, Integer> fileCounts =
