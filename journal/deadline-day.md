@@ -64,9 +64,13 @@ With 100 agents and 40 runs a step took about 7 ms of a simulation's time. In a 
 
 ## With processes
 
-`benchmarks/lab/deadline_day.py` on 12 cores: three agents of 3 cores with `maxRuns: 3`, and 3 cores for the witnesses and coordinators. [The figures](../docs/performance.md#deadline-day) are from one run.
+`benchmarks/lab/deadline_day.py` on 12 cores: three agents of 3 cores with `maxRuns: 3`, and 3 cores for the witnesses and coordinators. It ran twice. [The figures](../docs/performance.md#deadline-day) are from the second run.
 
 A first trial submitted with the command line, and gave the five daemons one core. They stalled, and a correct engine was `runner_blocked`. The script now uploads through the API before the minute begins.
 
-Three runs on 3 cores are three times the default of `maxRuns`. The agents were 92% busy, and that had a price: four runs of correct `effectively-once` engines were `runner_blocked` by stalls, and were rerun.
+The first whole run was stopped with three runs unfinished, and showed a defect: eight runs worked in a lab for nine. A run counted on the agents of its admission, but its hosts where the scheduler had placed them.
+One agent then had room only for hosts, and another only for a run. Both now count on the agents of the admission, and the second run had nine. The simulator had copied the defect. Without it, the table's last column becomes:
+utilization 81, 84, 81%; Jain's index 0.94, 0.94, 0.92; longest small run 98, 96, 98 s; latest start 935, 976, 902 s; last verdict 1,820, 1,791, 1,998 s. On 12 agents with 5 runs, the latest start fell from 793 to 84 s.
+
+Three runs on 3 cores are three times the default of `maxRuns`. The agents were 92% busy, and that had a price: four runs of correct `effectively-once` engines, and three the second time, were `runner_blocked` by stalls, and were rerun.
 No verdict was wrong. The default stays.

@@ -75,3 +75,13 @@ And the experiments that restart hosts come together and lower the number of wor
 
 The third row is the best on these runs, but in a shared lab a run may get 8 cells where the model guessed 256, and it would need minutes to notice. Dropping the last cell's extra round changed little.
 **These two runs chose the changes, so they are no test of them.**
+
+Whole `thorough` runs on 32 cores, with the estimator as before, show errors that these changes do not address. Each series has ten samples; the table leaves out the first two, from before or during the traces.
+
+| Engine | Took | Error |
+|---|---|---|
+| DBOS | 228 s | 3 to 77% high, as in the recorded run |
+| pg-boss | 443 s | 58% low to 59% high, mostly low |
+| db-scheduler, twice | 556 and 564 s | 20 to 82% low. In one, the verdict came 174 s after the quiet stage had begun |
+
+The changes only lower an estimate, so they cannot help the last two and may make them worse. **The goal of 30% is still not met.**
