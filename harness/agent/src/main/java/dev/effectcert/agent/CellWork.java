@@ -70,7 +70,7 @@ final class CellWork implements TaskWork {
         abandonCause.ifPresent(cause -> cell.recordEvent(new PhaseAbandoned(Phase.HEALING, cause)));
         return new WorkReport(
                 report.needsRetry() || cell.isStopped(),
-                !cell.isReusable() || abandonCause.isPresent(),
+                usage.retireIfSurplus() || !cell.isReusable() || abandonCause.isPresent(),
                 WorkItems.fromBatches(report.followUps()),
                 abandonCause.isPresent());
     }

@@ -46,6 +46,10 @@ public final class CellCapacity {
     private static final double MAX_LIMIT_USAGE = 0.5;
     // Only a main deployment opens many further connections.
     private static final double MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK = 0.7;
+    // A cell's pools grow with its jobs, and an agent without descriptors loses every unsealed task.
+    private static final double MAX_DESCRIPTOR_USAGE_FOR_REUSE = 0.8;
+    // A retired cell frees its descriptors only after its quiet window, so the others must stop growing meanwhile.
+    private static final double MAX_DESCRIPTOR_USAGE_FOR_JOB = 0.9;
     private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(250);
 
     private final int maxCellCount;
@@ -57,6 +61,7 @@ public final class CellCapacity {
     private final Set<CellTask> cells = new HashSet<>();
     private final Set<MainTask> mainTasks = new HashSet<>();
     private double meanLoad;
+    private double descriptorUsage;
     private volatile double meanSlowdown = 1;
     /** The available memory when the agent last had no cell. */
     private long baselineBytes;
@@ -84,6 +89,7 @@ public final class CellCapacity {
     public final class CellTask implements AutoCloseable {
         private volatile State state = State.STARTING;
         private volatile Sandbox sandbox = Sandbox.UNCONFINED;
+        private boolean isRetired;
 
         public void setState(State state) {
             this.state = state;
@@ -101,6 +107,14 @@ public final class CellCapacity {
         public void noteLabStall() {
             synchronized (CellCapacity.this) {
                 backoff.noteStall(countBusyCells());
+            }
+        }
+
+        /** Returns whether this cell must take no further job, so that the remaining ones fit the limit on open files. */
+        public boolean retireIfSurplus() {
+            synchronized (CellCapacity.this) {
+                isRetired = isRetired || hasSurplusCell();
+                return isRetired;
             }
         }
 
@@ -188,11 +202,13 @@ public final class CellCapacity {
         // The probe costs processor time, which an agent without cells need not spend.
         double slowdown = cells.isEmpty() ? 1 : Math.min(slowdownMeter.getAsDouble(), MAX_SLOWDOWN);
         meanSlowdown += LOAD_SMOOTHING_FACTOR * (slowdown - meanSlowdown);
+        descriptorUsage = machine.measureDescriptorUsage();
         int busyCount = countBusyCells();
+        boolean hasRoomForJob = load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB)
+                && meanSlowdown < MAX_SLOWDOWN_FOR_JOB
+                && descriptorUsage < MAX_DESCRIPTOR_USAGE_FOR_JOB;
         busyLimit = Math.clamp(
-                load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB) && meanSlowdown < MAX_SLOWDOWN_FOR_JOB
-                        ? Math.min(busyCount + getMaxStartingCount(), backoff.computeLimit())
-                        : 0,
+                hasRoomForJob ? Math.min(busyCount + getMaxStartingCount(), backoff.computeLimit()) : 0,
                 Math.min(getMinBusyCount(), maxCellCount),
                 maxCellCount);
         int slotCount = Math.max(1, busyLimit - countCells(State.FINISHING));
@@ -241,8 +257,14 @@ public final class CellCapacity {
 
     private boolean isBelowLimits() {
         return cells.stream().allMatch(cell -> cell.sandbox.getUsageShare() < MAX_LIMIT_USAGE)
-                && machine.measureDescriptorUsage()
-                        < (mainTasks.isEmpty() ? MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK : MAX_LIMIT_USAGE);
+                && descriptorUsage < (mainTasks.isEmpty() ? MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK : MAX_LIMIT_USAGE);
+    }
+
+    /** The retired cells still hold their descriptors, so they count in the mean of a cell. */
+    private boolean hasSurplusCell() {
+        return descriptorUsage >= MAX_DESCRIPTOR_USAGE_FOR_REUSE
+                && cells.stream().filter(cell -> !cell.isRetired).count()
+                        > Math.ceil(cells.size() * MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK / descriptorUsage);
     }
 
     private int countBusyCells() {

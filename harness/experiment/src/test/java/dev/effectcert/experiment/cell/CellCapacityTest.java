@@ -7,7 +7,9 @@ import dev.effectcert.experiment.cell.CellCapacity.Offer;
 import dev.effectcert.experiment.cell.CellCapacity.State;
 import dev.effectcert.supervisor.sandbox.Sandbox;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -200,6 +202,36 @@ class CellCapacityTest {
     }
 
     @Test
+    void shouldRetireOnlyTheCellsThatHaveOutgrownTheDescriptors() {
+        List<CellCapacity.CellTask> cells =
+                Stream.generate(capacity::addCellTask).limit(20).toList();
+        assertThat(retireCells(cells, 0.79)).isEmpty();
+
+        // At 4.2% each, 17 cells use about 70%.
+        assertThat(retireCells(cells, 0.84)).hasSize(3);
+        assertThat(retireCells(cells, 0.84)).as("before they have sealed").hasSize(3);
+        List<CellCapacity.CellTask> retired = retireCells(cells, 0.95);
+        assertThat(retired).hasSize(5);
+
+        retired.forEach(CellCapacity.CellTask::close);
+        assertThat(retireCells(cells, 0.72)).as("after their seals").isEqualTo(retired);
+    }
+
+    @Test
+    void shouldNotRetireTheOnlyCell() {
+        assertThat(retireCells(List.of(capacity.addCellTask()), 1)).isEmpty();
+    }
+
+    @Test
+    void shouldAdmitNoFurtherJobWhileDescriptorsAreNearlyExhausted() {
+        addCells(10, State.WORKING);
+        machine.descriptorUsage = 0.89;
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(14);
+        machine.descriptorUsage = 0.9;
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(4);
+    }
+
+    @Test
     void shouldWithholdTheSlotOfCellThatRepeatsAnAttempt() {
         machine.processorLoad = 1;
         CellCapacity.CellTask cell = capacity.addCellTask();
@@ -209,6 +241,12 @@ class CellCapacityTest {
         cell.runInSlot(() -> assertThat(capacity.measureOffer().slotCount()).isEqualTo(3));
 
         assertThat(capacity.measureOffer().slotCount()).isEqualTo(4);
+    }
+
+    private List<CellCapacity.CellTask> retireCells(List<CellCapacity.CellTask> cells, double descriptorUsage) {
+        machine.descriptorUsage = descriptorUsage;
+        capacity.measureOffer();
+        return cells.stream().filter(CellCapacity.CellTask::retireIfSurplus).toList();
     }
 
     private void addCells(int count, State state) {
