@@ -45,8 +45,14 @@ public record Coverage(
      * @param discarded those that give no coverage, because they were lost or disturbed, or a process of the engine failed
      * @param undecidedFindings the first 100 that a missing record or a pause of an agent may explain, and that another task's attempt decides
      * @param processFailures the first 100 failures of an engine's process that did not recur in the same experiment
+     * @param firstLossCause null unless an agent recorded why it lost a task, which one that is killed cannot do
      */
-    public record Tasks(int total, int discarded, List<Finding> undecidedFindings, List<Finding> processFailures) {
+    public record Tasks(
+            int total,
+            int discarded,
+            List<Finding> undecidedFindings,
+            List<Finding> processFailures,
+            @Nullable String firstLossCause) {
         public Stream<Finding> streamFindings() {
             return Stream.concat(undecidedFindings.stream(), processFailures.stream());
         }

@@ -109,9 +109,11 @@ public final class NodeProcesses implements LabNodes {
     private void restartNodes(List<? extends NodeConfig> nodes) throws IOException {
         for (Map.Entry<NodeConfig, ProcessGroup> entry : processes.entrySet()) {
             if (nodes.contains(entry.getKey()) && !entry.getValue().isAlive()) {
-                System.err.println(
-                        entry.getKey().name() + " exited and is restarted; see " + getLogFile(entry.getKey()));
                 entry.getValue().close();
+                String exitCode =
+                        entry.getValue().onExit().thenApply(String::valueOf).getNow("unknown");
+                System.err.println("%s exited with code %s and is restarted; see %s"
+                        .formatted(entry.getKey().name(), exitCode, getLogFile(entry.getKey())));
                 entry.setValue(startNode(entry.getKey()));
             }
         }

@@ -137,6 +137,9 @@ public final class RunSummary {
         if (tasks != null && tasks.discarded() > 0) {
             text.append("%s of %s tasks gave no coverage, because they were lost, disturbed or stopped\n"
                     .formatted(tasks.discarded(), tasks.total()));
+            if (tasks.firstLossCause() != null) {
+                text.append("First lost task: %s\n".formatted(tasks.firstLossCause()));
+            }
         }
         if (verdict.detectionPower() != null) {
             text.append(VerdictText.describeDetectionPower(verdict.detectionPower()))

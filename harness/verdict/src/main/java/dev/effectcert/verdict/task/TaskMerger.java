@@ -265,6 +265,16 @@ public final class TaskMerger {
                 tasks.size(),
                 (int) tasksWithoutCell + discardedCells.cellCount(),
                 Finding.numberFindings("U", Stream.concat(discardedCells.undecidedFindings().stream(), mainFindings)),
-                Finding.numberFindings("P", discardedCells.processFailures().stream()));
+                Finding.numberFindings("P", discardedCells.processFailures().stream()),
+                findFirstLossCause().orElse(null));
+    }
+
+    private Optional<String> findFirstLossCause() {
+        return tasks.stream()
+                .filter(task -> task.getState() == State.LOST)
+                .flatMap(task -> task.getResults().getRow(Requirement.EVIDENCE_COMPLETE).listFindings().stream())
+                .filter(finding -> finding.reason() == Reason.HARNESS_FAILED)
+                .findFirst()
+                .map(Finding::message);
     }
 }
