@@ -17,7 +17,8 @@ In a run with 9 cells, all nine thread dumps of the agent over 3.5 s were in `Ru
 | List the logs without waiting for the deletion | Not built. A local run would wait for it at its end instead |
 | Delete each cell's data when the cell ends | Not built. The sandbox is then still open, so the deletion must withstand a process that replaces a directory with a link, and its writes could stall other cells |
 
-The last option would also keep the data of ended cells from counting toward `isolation.dataMib`, whose default grows only with the concurrent cells.
+The last option would also keep the data of ended cells from counting toward `isolation.dataMib`, whose default grows only with the concurrent cells. That is a [known issue](../docs/known-issues.md#in-a-lab).
+Not counting that data, or raising the limit with each cell, would let one build fill an agent's disk.
 
 The deletion is bound by the processors. With 1, 3, 6 and 16 processes on six cores, 16 clusters took 0.58 to 0.62 processor seconds in all, and the processes were blocked for 0.1 to 0.2 s.
 So the limit for the two runs above is their time divided by 16 threads: 3 and 5 s. This file system is ext4 without a journal; one with a journal may scale worse.
@@ -29,5 +30,6 @@ So the limit for the two runs above is their time divided by 16 threads: 3 and 5
 | Machine | Before, s | After, s |
 |---|---|---|
 | Load average 120 to 160 on 32 cores | 3.89, 2.09, 2.14 | 2.79, 1.59, 1.63 |
+| Load average about 100 | 2.66, 2.20, 1.11 | 1.47, 1.37, 0.58 |
 
 A DBOS run with 17 cells then had its logs 0.1 s after its report, against 1.8 s with 9 cells before. Neither 32 cores nor `thorough` were measured.

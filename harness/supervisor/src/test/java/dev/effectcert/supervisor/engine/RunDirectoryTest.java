@@ -61,6 +61,25 @@ class RunDirectoryTest {
         assertThat(outsideFile).hasContent("private");
     }
 
+    /** Each cell has its own launcher, and {@code isolation.dataMib} limits the directory that all cells share. */
+    @Test
+    void knownIssueDataOfAnEndedCellRemains(@TempDir Path root) throws Exception {
+        RunDirectory directory = new RunDirectory(root);
+        Path file = directory.createDataDirectory("cell-1-store").resolve("file");
+        EngineCommand command =
+                new EngineCommand("cell-1-store", null, List.of("touch", file.toString()), Map.of(), Map.of());
+
+        try (EngineLauncher launcher =
+                new EngineLauncher(root, directory, Sandbox.UNCONFINED, 1, ManifestSecrets::new)) {
+            assertThat(launcher.launchProcess(command, null).onExit().get()).isZero();
+            assertThat(file).exists();
+        }
+
+        assertThatThrownBy(() -> assertThat(file).as("data of the ended cell").doesNotExist())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("data of the ended cell");
+    }
+
     @Test
     void shouldKeepTheLogsOfEveryProcessAndReportThoseAboveTheLimit(@TempDir Path root) throws IOException {
         RunDirectory directory = new RunDirectory(root);
