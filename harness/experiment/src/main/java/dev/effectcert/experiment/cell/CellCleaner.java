@@ -26,7 +26,7 @@ record CellCleaner(ProcessCell cell, Deployment deployment, CellWorkflows workfl
     /** Returns whether an exit could excuse a repeat of an unfinished workflow, or resume one that the engine has lost. */
     boolean isRestartBlocked() {
         return workflows.hasUnfinishedWorkflow()
-                && !listStaleHosts(/* includesFirstIncarnations= */ false).isEmpty();
+                && !listStaleHosts(HostRenewal.NONE).isEmpty();
     }
 
     /** Blocks, and returns whether the faults of members since the last call have led to a failover. Follows a workflow. */
@@ -41,23 +41,18 @@ record CellCleaner(ProcessCell cell, Deployment deployment, CellWorkflows workfl
         return hasFailedOver;
     }
 
-    /**
-     * Blocks, and returns whether a host was restarted. Follows {@link #finishWorkflows}.
-     *
-     * @param includesFirstIncarnations whether the hosts that have never been restarted count as stale too
-     */
-    boolean restartStaleHosts(boolean includesFirstIncarnations) {
-        List<Host> hosts = workflows.hasUnfinishedWorkflow() ? List.of() : listStaleHosts(includesFirstIncarnations);
+    /** Blocks, and returns whether a host was restarted. Follows {@link #finishWorkflows}. */
+    boolean restartStaleHosts(HostRenewal renewal) {
+        List<Host> hosts = workflows.hasUnfinishedWorkflow() ? List.of() : listStaleHosts(renewal);
         faults.restartHosts(hosts);
         return !hosts.isEmpty();
     }
 
-    private List<Host> listStaleHosts(boolean includesFirstIncarnations) {
+    private List<Host> listStaleHosts(HostRenewal renewal) {
         Set<Sender> senders = StaleIncarnations.findSenders(cell.listRecords(), cell.getStallThreshold());
         List<Host> hosts = List.copyOf(deployment.getHosts());
         List<Host> staleHosts = hosts.stream()
-                .filter(host -> senders.contains(host.getSender())
-                        || (includesFirstIncarnations && host.getSender().incarnation() == 1))
+                .filter(host -> senders.contains(host.getSender()) || renewal.includesSender(host.getSender()))
                 .toList();
         // The exit of a host would end idle connections of its peers.
         return !staleHosts.isEmpty() && cell.getManifest().capabilities().contains(Capability.PEER_LINKS)

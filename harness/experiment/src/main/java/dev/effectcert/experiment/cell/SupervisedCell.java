@@ -142,7 +142,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     private void runRounds(List<Job> jobs, boolean restartsHosts) {
         var _ = callInCell(false, () -> {
             if (restartsHosts) {
-                restartStaleHosts(/* includesFirstIncarnations= */ false);
+                restartStaleHosts(HostRenewal.NONE);
             }
             RoundQueue rounds =
                     explorer.planRounds(jobs.stream().map(Job::experiment).toList());
@@ -152,7 +152,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             while (!round.isEmpty() && !deadline.hasPassed() && (restartsHosts ? isReusable() : canRestage())) {
                 resetExitCounts();
                 if (restartsHosts) {
-                    restartStaleHosts(/* includesFirstIncarnations= */ false);
+                    restartStaleHosts(HostRenewal.NONE);
                 }
                 explorer.runRound(round);
                 cleanCell();
@@ -204,8 +204,8 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     /** The restart waits until a job needs it, so that the hosts of a cell's last experiment keep running. */
-    private void restartStaleHosts(boolean includesFirstIncarnations) {
-        if (cleaner.restartStaleHosts(includesFirstIncarnations)) {
+    private void restartStaleHosts(HostRenewal renewal) {
+        if (cleaner.restartStaleHosts(renewal)) {
             // A lease that the old process held must not delay the experiment's workflow.
             cleanCell();
         }
@@ -214,18 +214,21 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     /** A host's first process may send other messages than later ones. Only the latter can be brought about on every cell. */
     private Optional<Trace> traceExperiment(Experiment base) {
         explorer.ensureIdleBaseline(base, /* isTraced= */ true);
-        restartStaleHosts(/* includesFirstIncarnations= */ true);
+        restartStaleHosts(HostRenewal.FIRST_INCARNATIONS);
         Optional<Trace> trace = explorer.traceExperiment(base);
         cleanCell();
         return trace;
     }
 
-    private boolean hasMissedMessage(Experiment experiment) {
-        return experiment.injections().stream()
-                        .anyMatch(injection -> injection.point().kind().isMessage())
-                && listAttempts().stream()
-                        .anyMatch(attempt -> attempt.experiment().equals(experiment)
-                                && attempt.status() == Status.POINT_NOT_REACHED);
+    private List<ExperimentAttempt> listMessageMisses(Experiment experiment) {
+        if (experiment.injections().stream()
+                .noneMatch(injection -> injection.point().kind().isMessage())) {
+            return List.of();
+        }
+        return listAttempts().stream()
+                .filter(attempt ->
+                        attempt.experiment().equals(experiment) && attempt.status() == Status.POINT_NOT_REACHED)
+                .toList();
     }
 
     private Status runExperiment(Job job) {
@@ -236,7 +239,8 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         } else if (kind.canShiftClocks() && experiment.hasClockJump()) {
             runFinalExperiment(experiment);
         } else {
-            restartStaleHosts(/* includesFirstIncarnations= */ job.required() && hasMissedMessage(experiment));
+            restartStaleHosts(
+                    job.required() ? HostRenewal.chooseAfterMisses(listMessageMisses(experiment)) : HostRenewal.NONE);
             cell.syncDisks();
             explorer.runExperiment(experiment);
             cleanCell();
@@ -263,7 +267,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         if (!hasRunControls) {
             cleanCell();
         }
-        restartStaleHosts(/* includesFirstIncarnations= */ false);
+        restartStaleHosts(HostRenewal.NONE);
         explorer.runExperiment(experiment);
         cleaner.finishWorkflows();
         isClean = false;
