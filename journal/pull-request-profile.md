@@ -76,4 +76,7 @@ and there were cores for only the first ones.
 
 So the reference engine took 24% less than its budget, and the three others that ran long took 13 to 22% more. It cannot know what a process start costs an engine.
 
+BullMQ 4.18.3 failed in the load, before any experiment, and `replica-lease-scan` both there and in an experiment. A run of `check-then-commit` with `--findings-from` planned its four earlier findings,
+but also failed in the load, so `--fail-fast` skipped them. No real run has yet landed an earlier finding.
+
 **Not measured:** the other engines of the third set, a correct engine with a long lease, and the same budget spent on a uniform sample.
