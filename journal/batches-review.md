@@ -37,6 +37,6 @@ Scripted histories show two effects; no run has shown either.
 | Is resent after more than the horizon | `blocked` as `horizon-exceeded`. The review had taken this for a `fail` | The silence starts again after the sibling's last refusal |
 | Times out in the queue, and its step is abandoned | **`fail`** as `lost-effect` | `runner_blocked`. The sibling rule then runs the experiment alone, where a broken engine fails |
 
-The first version counted the step's own refusals too. A second reader saw that this excused a long backoff between two of them, so only other workflows count, and an experiment that runs alone is judged as before.
+The first version counted the step's own refusals too. A review found that this excused a long backoff between two of them, so only other workflows count, and an experiment that runs alone is judged as before.
 
 Running all refusals alone would have removed the case by construction. It was not built, since it would take three actions and all their pairs out of the batches.

@@ -13,7 +13,7 @@ timed out in the host's queue behind other late acks. A control workflow that is
 **What failed.** The first draft took a step's own late acks for a queue in front of its successor, and blocked an engine that abandons after one missing ack. Counting a
 paused host's time as unrecorded attempts was rejected: it would block, not fail, every engine that abandons steps at a takeover.
 
-The first version also counted an attempt that its sender had closed at once. A second reader showed an engine that lost 120 effects that way and passed. Such a close now counts only after `ackTimeout`, or
+The first version also counted an attempt that its sender had closed at once. A review showed an engine that lost 120 effects that way and passed. Such a close now counts only after `ackTimeout`, or
 in an exit or a partition. In a stall of the lab it is a doubt.
 
 **Result.** The partition's run passes, and the stall's no longer fails.

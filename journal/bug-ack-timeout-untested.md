@@ -5,7 +5,7 @@
 **Cause.** The withheld ack ended at the experiment's timeout, or as soon as the workflow was complete, by closing the connection. The engine then took its path for a closed connection.
 
 **Fix.** A completion ends the hold only after a retry. If the sender has neither closed, retried nor continued when the hold times out, later than `ackTimeout` and `redeliveryHorizon`, the run is `blocked` as
-`ack-timeout-not-observed`. The same build now gets that. At first the hold could end before that time, as a second reader showed, so it now lasts at least that long.
+`ack-timeout-not-observed`. The same build now gets that. At first the hold could end before that time, as a review showed, so it now lasts at least that long.
 
 **Derived ids.** Cells reuse workflow ids, so they run equal steps independently. If every logical id has one pair of ids in all cells and on different hosts, the run is `blocked` as `execution-id-reused`
 (`ExecutionIdTest.shouldBlockIdsThatAreEqualInEveryCell`). That also blocks an id with a run number that never advances in the run; the contract asks for a random one.

@@ -7,7 +7,7 @@
 | The store writes an error and closes an idle session | Any data just before a close made it "orderly" | Only a prompt reply does, or the reply to a connection's only request |
 | The host's driver times out in a partition or after a pause, and closes the connection | Closes by the host had no record | `ConnectionClosedByHost`. It is a loss only if the connection predates a pause or partition of a whole `takeoverTimeout`, and closes in it or just after. One hold gives one loss |
 
-**What failed.** The first fix counted every close after an unrequested message. A second reader showed an engine whose unrelated stream ended each second, and so excused every repeat. Such a close is now marked
+**What failed.** The first fix counted every close after an unrequested message. A review showed an engine whose unrelated stream ended each second, and so excused every repeat. Such a close is now marked
 `afterMessage`, and counts only during a long pause or partition. The record of a host's own close also restarted the quiet window at first.
 
 **Rejected.** Counting every close would excuse any repeat of an engine that opens a connection for each request.
@@ -142,7 +142,7 @@ If an error ends a connection behind a held reply, the host receives that error,
 
 ## One hold as two losses, when the service closes
 
-**Found by** a second reader. Only a host's close was compared with earlier ones, so a service's close in the same partition was a second loss. So was the second record of one close behind a held reply.
+**Found by** a review. Only a host's close was compared with earlier ones, so a service's close in the same partition was a second loss. So was the second record of one close behind a held reply.
 Each closure now cites its hold, and losses with a common record are one. Tests: `ExperimentLossesTest.shouldExplainOneRepeatByAllThatEitherSideClosesInOneHold` and `shouldExplainOneRepeatByTheTwoRecordsOfACloseBehindAHeldReply`.
 
 Only scripts show it. A real engine that runs its step again when its session times out still passes the partition scenarios, since the partition also costs that execution its ack or its completion write.

@@ -12,7 +12,7 @@ on a dropped agent, every repeat of an unfinished experiment and every lost effe
 
 Any other repeat on a dropped agent denies a pass, and so does another violation that is older than twice `redeliveryHorizon`. What presence alone proves still fails.
 
-A second reader found two holes in the first version. A pause after an experiment's end discarded the repeat although that attempt still counted, and a released ack counted as held. Both are closed, each with a case that failed before.
+A review found two holes in the first version. A pause after an experiment's end discarded the repeat although that attempt still counted, and a released ack counted as held. Both are closed, each with a case that failed before.
 
 **Not chosen.** Discarding every undetermined repeat once its experiment has landed elsewhere: a stall of a quarter of a lease would then hide a rare defect. Failing an unjustified repeat of a dropped agent:
 a stall of its host is recorded only when it ends, so the record may be lost.
@@ -44,6 +44,6 @@ What remains has the same records for a correct and a broken engine. One host st
 
 ## A disk stall that had no record yet
 
-**Found by** a second reader. The disk's probe sleeps for half of the stall threshold and then waits for all of it, so a stall gets its first record up to 1.5 thresholds after it began. `RecordedExcuses` required only one,
+**Found by** a review. The disk's probe sleeps for half of the stall threshold and then waits for all of it, so a stall gets its first record up to 1.5 thresholds after it began. `RecordedExcuses` required only one,
 and so could fail a repeat that the stall would have left undetermined. The agent must now outlive the repeat by two thresholds.
 `DroppedAgentTest.shouldFailUnjustifiedRepeatOnlyOnceADiskStallWouldBeOnRecord` failed before. The gap was at most 0.5 s, and was not staged on real programs. **Cost:** a broken engine whose agent is lost in that time is rerun.

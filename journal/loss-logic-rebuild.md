@@ -73,7 +73,7 @@ The module grew from 11,758 to 12,175 lines, since it has more and smaller files
 |---|---|---|
 | A variant with a timer | A host that was paused before its step was due passed, if the successor began a lease after the due time. Version 0.4.0 had that rule too | A paused host claims a step that falls due only through a long poll |
 | DBOS's traffic | Its proven claim request is also sent in recovery, after another request has claimed. No run failed by it | A held claim counts only if it was released after the step was finished |
-| A second reader | That first fix failed a host that claimed on a signal between a pause's record and its effect | Under doubt, a signal is due a stall threshold earlier |
+| A review | That first fix failed a host that claimed on a signal between a pause's record and its effect | Under doubt, a signal is due a stall threshold earlier |
 | | A reconnection turned a reset into a fact that gave the owner no time to reconnect | Only the search for doubts reclassifies the reset |
 | | With `claimsAhead: true`, any earlier message proved a claim. The port had dropped a bound | Restored |
 | | An expired session excused a step that was claimed after the hold | That is only a doubt |

@@ -62,7 +62,7 @@ One at a message is optional, since the fix often removes that message. Requirin
 ## Real runs
 
 Each row is one run with seed 1 on 4 cores of a machine whose other cores were busy. The broken engines had `--fail-fast`. Ten of the third set were drawn (Python's `random.Random(1).shuffle` of the sorted names),
-and there were cores for only the first ones.
+and only the first two ran.
 
 | Engine | Outcome | Wall time | Selected, of all |
 |---|---|---|---|
