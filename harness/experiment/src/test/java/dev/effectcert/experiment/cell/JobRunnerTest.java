@@ -221,6 +221,21 @@ class JobRunnerTest {
         assertThat(cell.outcomes).extracting(Outcome::status).containsExactly(Status.LAB_NOISE, Status.LANDED);
     }
 
+    /** Only {@code runJob} restarts hosts, and so could bring about a message that only a new process sends. */
+    @Test
+    void knownIssueRestagingNeverRestartsHostsAfterMisses() {
+        Point message = new Point(Point.Kind.REPLY, 0, "BEGIN", Point.Filter.ANY);
+        Job survivedFault = createJob(message, ActionKind.PAUSE_HOST, true);
+        runner.runJob(survivedFault);
+        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+        cell.status = Status.POINT_NOT_REACHED;
+
+        runner.finishJobs(Runnable::run);
+
+        assertThat(cell.restaged).hasSize(48).containsOnly(survivedFault.experiment());
+        assertThat(cell.outcomes).hasSize(2 + 48);
+    }
+
     @Test
     void shouldRestageButTakeNoJobAfterAFailover() {
         runner.runJob(RESET);
