@@ -5,7 +5,9 @@
 A `thorough` run of pg-boss on 32 cores (seed 7105) went from `experiments` to `starting` for 2 s and back, and then had 1,433 retries. Its standard error was not kept.
 **The cause below gives that symptom, but is not proven to be that run's.**
 
-**Wrong guess:** that the agent had been lost. The stage is `starting` whenever no task has a lease.
+A rerun of that seed, before this change, lost no task.
+
+**Unfounded guess:** that the agent had been lost. The stage is `starting` whenever no task has a lease.
 
 ## Measurements
 

@@ -41,3 +41,12 @@ A cell restarts no host while it restages a survived fault, so that can still mi
 | A wait without a timeout | By reading the actions, rounds, shared releases, message holds, restarts and clock shifts. The longest are 60 s for retries, and 140 s for a schedule's ticks |
 | Five attempts at one `SELECT status` | They were restagings. That run missed no point outside its batches |
 | JDK-8373120, a virtual thread that stays blocked in `Object.wait`, which JDK 25.0.3 has | The interpreter waits in that way, but 3.9 million such waits under constant notification all ended. It is unlikely, not excluded; a thread dump would show `BLOCKED` in `runInRealTime` |
+
+## The reruns
+
+Before this change, DBOS passed with the same seed, and its longest experiment took 47 s. The same series had long experiments of other engines, which are open:
+
+| Engine | Experiment | Cause |
+|---|---|---|
+| pg-boss | Two took 204 s. One was `occupy-workers`, with 770 gates | By reading: `stepTimeout` frees the 12 workers every 6 s, sooner than the expiry time, so they never count as occupied. `OccupyWorkers` then adds all its 384 workflows, which takes 192 s |
+| db-scheduler | Two took 162 and 143 s. One was a crash at a gate after a settled step | Unknown |
