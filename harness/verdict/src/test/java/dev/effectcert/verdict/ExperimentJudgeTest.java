@@ -426,6 +426,19 @@ class ExperimentJudgeTest {
     }
 
     @Test
+    void shouldNeedAnUndisturbedDispatchOfATraceOnlyIfItIsAlsoAPlannedExperiment() {
+        startSingle().endExperiment().advanceTime(1000);
+        cell.startExperiment(Trace.DISPATCHED_WORKFLOW)
+                .sendEffect(A, "first")
+                .addAgentEvents(new AgentStalled(STALL_NS))
+                .endExperiment();
+        assertThat(history.judgeReasons()).isEmpty();
+
+        cell.addEvents(new ExperimentsPlanned(List.of(Trace.DISPATCHED_WORKFLOW), false));
+        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_DISTURBED);
+    }
+
+    @Test
     void shouldNotPassIfTheLabDisturbedEveryTraceOfFault() {
         startSingle().endExperiment().advanceTime(1000);
         Experiment crash = CellScript.createExperiment(ActionKind.CRASH_HOST);

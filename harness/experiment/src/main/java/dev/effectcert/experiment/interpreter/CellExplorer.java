@@ -15,13 +15,10 @@ import dev.effectcert.experiment.trace.PointExtractor;
 import dev.effectcert.experiment.trace.TracedRuns;
 import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.Plan;
-import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.BatchKey;
 import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
-import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.Message;
@@ -37,10 +34,6 @@ public final class CellExplorer {
 
     private static final Experiment CLEAN_CHECK =
             new Experiment(new WorkflowShape(1, false, 0, 0, 0), Precondition.NONE, List.of());
-    private static final Experiment DISPATCHED_WORKFLOW = new Experiment(
-            WorkflowShape.TWO_STEPS,
-            Precondition.NONE,
-            List.of(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE)));
 
     private final Cell cell;
     private final Supplier<List<EvidenceRecord>> cellRecords;
@@ -87,8 +80,9 @@ public final class CellExplorer {
             runs.findFailure().ifPresent(cause -> cell.getRecorder().recordEvent(new TraceFailed(base, cause)));
             return Optional.empty();
         }
-        List<Observation> dispatchedRun = base.equals(DISPATCHED_WORKFLOW.withInjections(List.of()))
-                ? interpretExperiment(DISPATCHED_WORKFLOW, /* isTraced= */ true).listObservations()
+        List<Observation> dispatchedRun = base.equals(Trace.DISPATCHED_WORKFLOW.withInjections(List.of()))
+                ? interpretExperiment(Trace.DISPATCHED_WORKFLOW, /* isTraced= */ true)
+                        .listObservations()
                 : List.of();
         Trace trace = new PointExtractor(idleTraffic).extractTrace(base, runs.listRuns(), dispatchedRun);
         cell.getRecorder().recordEvent(new WorkflowTraced(trace));

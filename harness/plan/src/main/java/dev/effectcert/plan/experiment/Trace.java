@@ -17,6 +17,12 @@ public record Trace(
         List<Point> backgroundPoints,
         boolean workflowVisible,
         boolean dispatchDiffers) {
+    /** It runs once after the trace of the plain workflow, and gives {@code dispatchDiffers}. */
+    public static final Experiment DISPATCHED_WORKFLOW = new Experiment(
+            WorkflowShape.TWO_STEPS,
+            Precondition.NONE,
+            List.of(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE)));
+
     public Trace(Experiment base, List<Point> points, boolean workflowVisible, boolean dispatchDiffers) {
         this(base, points, List.of(), workflowVisible, dispatchDiffers);
     }

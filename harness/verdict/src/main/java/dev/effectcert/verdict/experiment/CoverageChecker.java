@@ -120,7 +120,12 @@ final class CoverageChecker {
             ClockCoverage.checkLibrary(results).ifPresent(findings);
             PowerLossCoverage.checkCertifyingRun(results).ifPresent(findings);
         }
+        // A trace runs it once in any case, but only a planned experiment gets a further attempt.
+        boolean isDispatchPlanned = getPlannedExperiments().containsKey(Trace.DISPATCHED_WORKFLOW);
         for (ExperimentResult result : results) {
+            if (!isDispatchPlanned && result.experiment().equals(Trace.DISPATCHED_WORKFLOW)) {
+                continue;
+            }
             // The engine need not reach the points of an optional experiment, but noise must not prevent it.
             if (result.isRequired() ? !result.isCovered() : result.lacksUndisturbedAttempt()) {
                 findings.accept(describeMiss(result).withExperiment(result.id()));
