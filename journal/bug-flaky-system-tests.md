@@ -90,3 +90,12 @@ makes them in every attempt. So the experiment counted as done.
 | Have the test replay until it fails | Users would still get `blocked` |
 | Have the coordinator queue the experiment when it has judged the task | A further quiet window for each attempt |
 | **The cell judges the attempt's workflows, and returns the experiment to the queue if an undetermined repeat cites a wait** | Chosen. No finding changes, so it can only turn `blocked` into `fail`. It costs up to six attempts, in a run that cannot pass |
+
+## A paused registry member that exited
+
+**Found by** a CI run in which `RegistryFaultTest.shouldStayLinearizableWhileMembersFailUnderLoad` found no leader. The member that the test had paused had exited in order, with an empty log.
+
+**Cause.** That CI ran in the background, and the shell that had started it exited in the same second. A small script showed what follows on that machine: each stopped process of the group gets SIGHUP, and a running one does not.
+So neither the registry nor the test was at fault. A suite that pauses processes must run in the foreground, or in a session of its own.
+
+**Wrong guesses.** The kernel's OOM killer had not run, and nothing in Ratis's server calls its own exit function.
