@@ -114,3 +114,73 @@ Single runs on 32 cores, on dcf836ac unless stated. The certifications had a qui
 | The same, seed 12, on a2060efd | Stopped at 604 s, in its reporting | 13 to 27 | 373 | | 7,723 |
 
 Two times are unexplained. The quiet stage of the last two runs took 77 and 224 s, for a window of 30 s. And the two finished commands took 44 and 95 s longer than their verdicts' total time.
+
+## The last series of 0.5.0
+
+`benchmarks/runs/measure.py` ran these on virtual machines of 32 cores, one run at a time. Only its summaries were kept. A stage's figures are its wall seconds, and the whole machine's processor seconds.
+The first six ran on 86c08f376, and the next three on 1d2198683, before the cells' data was deleted in parallel.
+
+| `thorough` | Seed | Harness time | Experiments | Quiet; its window | Reporting | All processor seconds | Steal, s | Peak GiB |
+|---|---|---|---|---|---|---|---|---|
+| DBOS | 7101 | 214 | 146 / 3,793 | 34 / 174; 15 | 42 / 48 | 4,856 | 31 | 31.6 |
+| pg-boss | 7102 | 413 | 371 / 6,171 | 32 / 13; 30 | Stopped after 6 | 6,786 | 23 | 26.3 |
+| db-scheduler | 7103 | 526 | 355 / 6,669 | 174 / 68; 30 | 72 / 73 | 7,153 | 286 | 33.9 |
+| DBOS | 7104 | [Stopped at 400](bug-message-of-a-new-process.md) | 356 / 4,127 | | | 4,876 | 134 | 31.6 |
+| pg-boss | 7105 | [Stopped at 450](bug-cells-outgrow-descriptors.md) | 204 / 5,980, and then 207 / 5,797 | | | 12,350 | 61 | 27.8 |
+| db-scheduler | 7106 | 534 | 353 / 6,828 | 183 / 66; 30 | 87 / 84 | 7,306 | 12 | 35.3 |
+| DBOS | 7104 | 296 | 212 / 4,657 | 40 / 177; 15 | 33 / 39 | 5,547 | 1,652 | 29.6 |
+| pg-boss | 7105 | 394 | 350 / 5,385 | 32 / 14; 30 | 61 / 60 | 6,010 | 38 | 26.6 |
+| db-scheduler | 7107 | 559 | 355 / 6,954 | 203 / 86; 30 | 83 / 80 | 7,533 | 217 | 35.4 |
+
+**The time after the verdict** was the stage `reporting`, on one core. The wrong guess was that it grew with the explained repeats: one thread deleted the data of all cells.
+
+**db-scheduler's long quiet stage is still unexplained, but it is not a long window.** With seed 7107, no cell took over 40 s from its last experiment to its seal. Two experiments took 162 and 143 s, where the next took 69 s.
+The longer one crashed a host at a gate after a settled step, and its workflow completed only after 160 s. The summary did not show when it began. The certification's quiet stage took 505 s for a window of 310 s, and its estimate stood at 316 s for over two minutes,
+so some task had not begun its window although every experiment was counted as finished. A cell that restages such a slow fault would fit both. That is a guess.
+
+**A wrong method.** The first timeouts were set from a guess, and the logs were discarded. So the two most informative runs left neither a verdict nor a cause.
+
+On 4ff846ce9, DBOS (seed 7108) and pg-boss (7109) shared the machine on 14 and 18 cores, and passed in 397 and 490 s. Their reporting took 8 and 10 s.
+
+### The reference engine against 0.4.0
+
+These are certifications with a quiet floor of 5 s, alternating, on seeds 7201 to 7203. All passed. Memory is the growth of the whole machine's used memory, which includes the kernel's.
+
+| Commit | Harness time, s | Load, s | Experiments after it, s | Processor seconds | Peak GiB | Steal, s |
+|---|---|---|---|---|---|---|
+| 3963a685, which is 0.4.0 | 214, 199, 196 | 67, 62, 61 | 115, 117, 115 | 4,994, 4,793, 4,713 | 35.7, 36.2, 36.1 | 129, 18, 6 |
+| 4ff846ce9 | 192, 212, 212 | 46, 49, 48 | 129, 146, 145 | 4,055, 4,315, 4,291 | 25.9, 24.8, 25.3 | 3, 3, 3 |
+
+The medians' ratio is 1.06, within the runs' range, where 0.5 was required. **The gain of 0.77 in [batches](batches.md#time) was against a slower commit of 0.5.0, and not against 0.4.0.** The races and the load are about 20 s faster.
+The experiments after the load use about the same processor time as before, 2,904 against 2,831 s, and keep 20 cores busy instead of 24.
+
+With seed 7203, 132 of 3,657 distinct experiments had an action that 0.4.0 lacks, or a loss of power. They took 557 of 14,050 cell seconds, with a batch's time divided equally among its experiments.
+Store errors were 83 of them, and losses of power 34. Without them the run would take about 206 s; that is calculated, not measured.
+
+### What prevents each target
+
+| Target | Measured | Measured bound | What would have to change |
+|---|---|---|---|
+| Reference engine, 100 s | 212 s | 4,291 processor seconds, or 134 s | The experiments must cost less. [Batches](batches.md#time) lists the calculated gains |
+| DBOS, 360 s | 564 s | 14,823 processor seconds, or 463 s | The [load](engine-loads.md#the-engines-own-rates) alone needs 208 s with no idle time |
+| db-scheduler, 700 s | 1,409 s on 26 shared cores | A run that was stopped at 96% of its experiments had used 20,648 processor seconds, or 645 s on 32 cores. The complete run's samples, which miss short processes, have 18,172, or 699 s on its 26 | **The bound alone does not exclude this target on 32 cores,** but leaves under 8% for idle time. The load and the experiments run one after the other, and the quiet stage loses 195 s |
+| DBOS on eight agents, 400 s | 1,094 s | 515 s on the machine with the store | A larger machine for the store, without hosts |
+| db-scheduler's `thorough`, 160 s | 534 s | 7,306 processor seconds, or 228 s | The experiments are 93% of that, at 2.2 processor seconds each, and keep only 60% of the cores busy. The longest took 162 s by itself |
+| 80% of an engine's own rate | 56% and 66% | 67% for DBOS, with no idle time | The agent and the witnesses would need 580 µs for an effect, instead of 1,011 |
+| Default leases | Not measured | None measured; [the critical paths](long-leases.md#the-critical-path) are calculated | |
+
+Time ran out before DBOS's certification on the final code, BullMQ's default locks and the run of 1,000 hosts. One agent needs 40,512 file descriptors for those hosts, and these machines allow 20,000, so it needs at least three agents.
+
+### The witness and the judge
+
+Three rounds on 1d2198683, in thousands of effects a second. The last column is the time for which the machine's processors waited for the hypervisor during the round, of about four minutes.
+
+| Round | Witness | Pipelined | SOFAJRaft | Kafka | etcd | p99 at 30,000 a second, ms | Waited, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 279 | 180 | 141 | 68 | 20 | 27.1 | 841 |
+| 2 | 427 | 551 | 297 | 196 | 20 | 4.8 | 173 |
+| 3 | 173 | 287 | 259 | 145 | 30 | 5.8 | 152 |
+
+Version 0.1.0 had medians of 352, 537, 280, 137 and 27, and a p99 of 3.4 ms, on another machine. The best round matches those rates. The two versions did not alternate, so this neither shows nor excludes a regression.
+
+`bench judge` printed no figure in any round. A small run showed why: it expects the profile's steps, but generates 144 more, which fits the plan's closing workflows. No test runs that command.
