@@ -33,6 +33,14 @@ class BenchTest {
                 .isEqualTo(result.at("/counts/steps").intValue());
     }
 
+    @Test
+    void shouldFindThePlantedDuplicatesInGeneratedEvidence() throws Exception {
+        JsonNode result = runBenchmark("judge --steps 200000 --duplicates 100 --effectively-once --seed 1");
+
+        assertThat(result.get("duplicates").intValue()).isEqualTo(100);
+        assertThat(result.get("effects").intValue()).isGreaterThanOrEqualTo(200_100);
+    }
+
     private JsonNode runBenchmark(String arguments) throws Exception {
         CommandProcess bench = runCommand(directory, "bench " + arguments + " --json", 0);
         assertThat(directory.resolve("runs")).isEmptyDirectory();

@@ -78,7 +78,8 @@ public record SyntheticRun(RunDescription description, BitSet duplicatedSteps, B
      * @param repeatedSteps the steps of all findings against {@code single-effect}
      */
     public void checkVerdict(Verdict verdict, BitSet repeatedSteps) {
-        long effectCount = (long) description.profile().steps() + duplicatedSteps.cardinality();
+        // The plan adds the steps of the closing workflows to those of the profile.
+        long effectCount = (long) description.createPlan().getStepCount() + duplicatedSteps.cardinality();
         BitSet misjudgedSteps = (BitSet) repeatedSteps.clone();
         misjudgedSteps.xor(duplicatedSteps);
         requireEqual("missed or invented duplicates", 0, misjudgedSteps.cardinality());
