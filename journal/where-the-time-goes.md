@@ -183,4 +183,4 @@ Three rounds on 1d2198683, in thousands of effects a second. The last column is 
 
 Version 0.1.0 had medians of 352, 537, 280, 137 and 27, and a p99 of 3.4 ms, on another machine. The best round matches those rates. The two versions did not alternate, so this neither shows nor excludes a regression.
 
-`bench judge` printed no figure in any round. A small run showed why: it expects the profile's steps, but generates 144 more, which fits the plan's closing workflows. No test runs that command.
+`bench judge` printed no figure in any round. A small run showed why: it expects the profile's steps, but generates 144 more, which fits the plan's closing workflows. No test ran that command. It now counts the plan's steps, and `BenchTest` runs it.
