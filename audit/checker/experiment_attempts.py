@@ -41,6 +41,9 @@ class ExperimentAttempt:
     def has_landed(self) -> bool:
         if not self.has_applied_every_action() or self.find_missed_faults():
             return False
+        # An action can turn out to have held nothing after it was applied. In a batch, that is a miss.
+        if self.batch_index is not None and self.find_records("ActionInapplicable"):
+            return False
         stalls = (stall for record in self.find_records("ActionApplied") for stall in self.find_stalls_before(record))
         # An earlier fault of the experiment can itself stall a host.
         return all(stall.type_name == "HostStalled" for stall in stalls)

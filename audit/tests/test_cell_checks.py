@@ -146,7 +146,9 @@ class CellChecksTest(HistoryTestCase):
 
     def test_accepts_experiment_of_a_batch_only_by_its_own_records(self):
         self.add_batch([(name, event | {"batchIndex": 0}) for name, event in list_applied_events(1)])
-        self.add_batch([("ActionInapplicable", {"injection": 0, "batchIndex": 1})])
+        inapplicable = ("ActionInapplicable", {"injection": 0, "batchIndex": 1})
+        self.add_batch([inapplicable])
+        self.add_batch([*((name, event | {"batchIndex": 1}) for name, event in list_applied_events(1)), inapplicable])
         self.assert_violations("check_pass_needs_every_experiment")
         self.add_batch([(name, event | {"batchIndex": 1}) for name, event in list_applied_events(1)])
         self.assert_violations()
