@@ -35,4 +35,4 @@ Not run: `variants`, `cells`, `agents`, `restart` and `rollback` on seed 5867, a
 
 The stricter check of batches reported two experiments that had landed in a batch and then run alone. Both had `ActionApplied` and then `ActionInapplicable`, which the judge counts as a miss,
 and a miss in a batch must run alone. The checker had called them landed. It no longer does, which also makes its checks of coverage stricter. The same records are then clean; nothing was run again.
-No review has checked that change.
+A review confirmed that the interpreter records such an action as inapplicable when it has held nothing by its release.
