@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.effectcert</groupId>
   <artifactId>effectcert</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>Black-box conformance harness for the side effects of workflow engines.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.effectcert</groupId>
     <artifactId>effectcert</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>effectcert-protocol</artifactId>
   <description>What engine teams see: wire types, OpenAPI and the manifest.</description>

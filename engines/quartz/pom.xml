@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.effectcert</groupId>
     <artifactId>effectcert-adapter-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>effectcert-quartz</artifactId>
   <description>The adapter for clustered Quartz.</description>

@@ -103,7 +103,7 @@ class CompatibilityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
     void shouldListTheRecordsOfAnEarlierReleaseWithoutJudgingThem(String version) throws IOException {
         Path output = extractFixture(FIXTURE_DIRECTORY.resolve(version + "-fail.tar.gz"));
         Finding finding = RunOutput.readVerdict(output).getResult(Requirement.SINGLE_EFFECT).findings().stream()

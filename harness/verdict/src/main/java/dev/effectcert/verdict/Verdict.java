@@ -55,7 +55,7 @@ public record Verdict(
     public static final int FORMAT_VERSION = 1;
 
     /** Raise it, with the bundle format, when released evidence would get a verdict that differs in more than its prose. */
-    public static final int RULES_VERSION = 5;
+    public static final int RULES_VERSION = 6;
 
     private static final String RULES_VERSION_FIELD = "rulesVersion";
 

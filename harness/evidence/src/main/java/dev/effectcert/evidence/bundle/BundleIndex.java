@@ -41,7 +41,7 @@ record BundleIndex(
             List<StreamSeal> seals,
             List<StreamSeal> exported) {}
 
-    static final int FORMAT_VERSION = 5;
+    static final int FORMAT_VERSION = 6;
     static final int RECORD_VERSION = 2;
     static final String SCHEDULE_FILE = "schedule.json";
     static final String INDEX_FILE = "seals.json";
@@ -53,7 +53,10 @@ record BundleIndex(
         if (harnessVersion.matches("0\\.[123]\\..*")) {
             return OLDEST_WRITTEN_VERSION;
         }
-        return harnessVersion.startsWith("0.4.") ? 4 : FORMAT_VERSION;
+        if (harnessVersion.startsWith("0.4.")) {
+            return 4;
+        }
+        return harnessVersion.startsWith("0.5.") ? 5 : FORMAT_VERSION;
     }
 
     static String getFileName(StreamId stream) {

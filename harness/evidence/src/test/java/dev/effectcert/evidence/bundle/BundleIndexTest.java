@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BundleIndexTest {
     @ParameterizedTest
-    @CsvSource({"0.3.0, 3", "0.4.0, 4", "0.5.0, 5", "0.30.0, 5"})
+    @CsvSource({"0.3.0, 3", "0.4.0, 4", "0.5.0, 5", "0.6.0, 6", "0.30.0, 6"})
     void shouldExportARunInTheFormatOfItsHarnessVersion(
             String harnessVersion, int formatVersion, @TempDir Path directory) throws IOException {
         var run = new RunDescription("run-1", harnessVersion, "sha256:0", 1, null, null, 1, 1, 1);
