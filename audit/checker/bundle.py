@@ -37,7 +37,7 @@ def read_bundle(evidence_directory: Path) -> Bundle:
     run_content = (evidence_directory / "run.json").read_bytes()
     run = json.loads(run_content)
     index = json.loads((evidence_directory / "seals.json").read_bytes())
-    if (index["formatVersion"], index.get("recordVersion")) != (5, 2):
+    if (index["formatVersion"], index.get("recordVersion")) != (6, 2):
         raise ValueError(f"{evidence_directory}: unsupported formatVersion {index['formatVersion']}")
     if index["runDigest"] != compute_digest(run_content):
         bundle.alterations.append("run.json does not match runDigest")

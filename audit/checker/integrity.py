@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from audit.checker.bundle import compute_digest
 from audit.checker.history import History, Run
 
-RULES_VERSION = 5
+RULES_VERSION = 6
 PEM_BLOCK = re.compile(r"-----BEGIN EFFECTCERT (\w+)-----(.*?)-----END EFFECTCERT \1-----", re.DOTALL)
 
 

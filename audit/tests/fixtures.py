@@ -79,7 +79,7 @@ def write_bundle(directory, batches_by_shard, is_closed=True, has_seals=True):
     (directory / "schedule.json").write_bytes(schedule)
     digests = {"runDigest": compute_digest(run), "scheduleDigest": compute_digest(schedule)}
     task = {"number": 7, "agentCount": 1, "hasMainDeployment": True, "seals": ends * has_seals, "exported": ends}
-    index = {"formatVersion": 5, "recordVersion": 2, **digests, "tasks": [task]}
+    index = {"formatVersion": 6, "recordVersion": 2, **digests, "tasks": [task]}
     (directory / "seals.json").write_text(json.dumps(index))
 
 
@@ -192,7 +192,7 @@ def build_history(directory):
 
 def build_run(directory, variant, outcome, step_count, race_count):
     verdict = {
-        "rulesVersion": 5,
+        "rulesVersion": 6,
         "outcome": outcome,
         "summary": outcome,
         "certifying": False,

@@ -21,7 +21,7 @@ class BundleIndexTest {
         Bundle bundle = new BundleWriter(directory, run, "{}".getBytes(StandardCharsets.UTF_8)).writeClosed(Map.of());
 
         assertThat(bundle.findAlterations()).isEmpty();
-        assertThat(bundle.hasCurrentFormat()).isEqualTo(formatVersion == 5);
+        assertThat(bundle.hasCurrentFormat()).isEqualTo(formatVersion == 6);
         assertThat(directory.resolve("seals.json")).content().startsWith("{\"formatVersion\":" + formatVersion + ",");
     }
 }
