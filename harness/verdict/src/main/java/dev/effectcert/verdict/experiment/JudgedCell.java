@@ -76,7 +76,7 @@ public final class JudgedCell {
         this.scenarios = scenarios;
         this.cell = cell;
         this.activity = activity;
-        attempts = SiblingRule.applyRule(
+        attempts = AttemptRules.applyRules(
                 cell,
                 ExperimentAttempt.listAttempts(cell.getRecords(), cell.getPlan().getStallThreshold()));
         attempts.forEach(attempt -> attemptsByStart
