@@ -112,6 +112,8 @@ public final class VariantHost {
             Map.entry("unchecked-completion", CompletionDefects.UncheckedResult::new),
             Map.entry("stale-assignment", StaleAssignment::new),
             Map.entry("double-requeue", DoubleRequeue::new),
+            Map.entry("outbox-relay", context -> new OutboxRelay(context, /* ignoresLateMark= */ false)),
+            Map.entry("outbox-relay-ignored-mark", context -> new OutboxRelay(context, /* ignoresLateMark= */ true)),
             Map.entry("local-outbox", LocalOutbox::new),
             Map.entry("aggressive-retry", HonestRunners.AggressiveRetry::new),
             Map.entry("late-resend", HonestRunners.LateResend::new),

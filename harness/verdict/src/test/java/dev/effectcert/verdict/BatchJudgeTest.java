@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
@@ -22,6 +24,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.RequestsProfiled;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
@@ -209,6 +212,29 @@ class BatchJudgeTest {
 
         assertThat(history.judgeRun().outcome())
                 .isEqualTo(blockedMessageCount == 0 ? Outcome.FAIL : Outcome.RUNNER_BLOCKED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldNeedAnAttemptAloneAfterASilenceThatOnlyASiblingRestarted(boolean isRefusal) {
+        startBatch(ActionKind.SUBMIT_AGAIN, ActionKind.SUBMIT_AGAIN);
+        reachPoints();
+        cell.addEvents(new WorkflowSubmitted(0, 1), new WorkflowSubmitted(1, 1));
+        sendEffects(A, 1);
+        cell.advanceTime(8000);
+        RequestRejected rejection = StoreErrorTest.createRejection(A, null);
+        if (isRefusal) {
+            cell.addEvents(new AttemptRefused(0, A, "step0", A + "-0", A + "-0", Refusal.UNAVAILABLE));
+        } else {
+            cell.addEvents(rejection, ActionRecorded.create(0, rejection));
+        }
+        sendEffects(A, 0);
+        cell.advanceTime(8000);
+        sendEffects(A, 1);
+        endBatch();
+
+        assertThat(listStatuses(0)).containsExactly(ExperimentAttempt.Status.LANDED);
+        assertThat(listStatuses(1)).containsExactly(ExperimentAttempt.Status.UNEXPLAINED_IN_BATCH);
     }
 
     private void startBatch(ActionKind firstAction, ActionKind secondAction) {

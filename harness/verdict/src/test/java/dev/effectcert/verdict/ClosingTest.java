@@ -18,6 +18,7 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.history.RunHistory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +124,28 @@ class ClosingTest {
                 .filteredOn(fault -> fault.action() == ActionKind.JUMP_WALL_CLOCKS)
                 .singleElement()
                 .matches(fault -> (fault.landed() == 1) == isCompleted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JUMP_WALL_CLOCKS, 1, true", "JUMP_ALL_CLOCKS, 0, true", "JUMP_ALL_CLOCKS, 1, false"})
+    void shouldIgnoreOnlyARepeatOfTheClosingWorkflowOnFakedMonotonicClocks(
+            ActionKind action, int repeatedStep, boolean expectsFailure) {
+        Experiment jump = CellScript.createExperiment(action);
+        cell.requireExperiments(jump)
+                .startExperiment(jump)
+                .applyAction(0, new ClocksShifted(-1, 86_400_000_000_000L))
+                .sendEffect(A, "first");
+        List<Event> closing = new ArrayList<>(CellScript.listClosingEvents(history.plan, createWorkflow(1)));
+        if (repeatedStep == 0) {
+            cell.sendEffect(History.B, "second");
+        } else {
+            Attempt first = (Attempt) closing.get(2);
+            closing.add(3, new Attempt(first.step(), A, first.logicalId(), "second", "second", first.payload()));
+        }
+        cell.endExperiment();
+        addEvents(closingMs, closing);
+
+        assertThat(history.judgeRun().outcome()).isEqualTo(expectsFailure ? Outcome.FAIL : Outcome.PASS);
     }
 
     @Test

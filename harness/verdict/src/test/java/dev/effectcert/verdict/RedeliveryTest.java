@@ -28,6 +28,9 @@ import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.StoreErrorEvent.ErrorReply;
+import dev.effectcert.evidence.event.StoreErrorEvent.RejectionsEnded;
+import dev.effectcert.evidence.event.StoreErrorEvent.RequestFailed;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,53 @@ class RedeliveryTest {
         scriptEndlessResends().stallHost(A, 8500, 9100).assertReasons(BOUNDED_REDELIVERY, HORIZON_EXCEEDED);
         scriptEndlessResends().stallAgent(1200, 1800).assertReasons(BOUNDED_REDELIVERY, Reason.HARNESS_STALLED);
         scriptEndlessResends().stallHost(B, 0, 11_000).assertReasons(BOUNDED_REDELIVERY, ENDLESS_REDELIVERY);
+    }
+
+    @Test
+    void shouldAllowResendsWhileTheHarnessRejectsTheRequestsOfTheirHost() {
+        scriptEndlessResends()
+                .addEvent(10_000, new RejectionsEnded(A, null, 9_990_000_000L))
+                .assertReasons(BOUNDED_REDELIVERY);
+        scriptEndlessResends()
+                .addEvent(10_000, new RejectionsEnded(B, null, 9_990_000_000L))
+                .assertReasons(BOUNDED_REDELIVERY, ENDLESS_REDELIVERY);
+    }
+
+    @Test
+    void shouldFailResendsThatOutlastTheRejections() {
+        scriptEndlessResends()
+                .addEvent(10_000, new RejectionsEnded(A, null, 9_990_000_000L))
+                .sendEffect(A, "first", 14_000, 17_000, 20_000, 23_000, 26_000)
+                .assertReasons(BOUNDED_REDELIVERY, ENDLESS_REDELIVERY);
+    }
+
+    @Test
+    void shouldNotCountAResendThatFollowsAStoreError() {
+        scriptEndlessResends()
+                .addEvent(9500, StoreErrorTest.createRejection(A, null))
+                .assertReasons(BOUNDED_REDELIVERY);
+        // The store's own error names no workflow.
+        scriptEndlessResends()
+                .addEvent(
+                        9500,
+                        new RequestFailed(A, new ErrorReply(StepScript.STORE, "DELETE", "53100", false, null, null)))
+                .assertReasons(BOUNDED_REDELIVERY, HORIZON_EXCEEDED);
+    }
+
+    @Test
+    void shouldNotCountResendsWhileTheirHostWaitsForASlowStore() {
+        scriptEndlessResends()
+                .profileRequests(List.of("delete"), List.of())
+                .delayService(A, "delete", 10, 9000, 8990)
+                .assertReasons(BOUNDED_REDELIVERY);
+    }
+
+    @Test
+    void shouldRestartTheSilenceAfterRejections() {
+        scriptCompletedStep()
+                .addEvent(9000, new RejectionsEnded(A, null, 8_990_000_000L))
+                .sendEffect(A, "first", 14_000)
+                .assertReasons(BOUNDED_REDELIVERY);
     }
 
     @Test

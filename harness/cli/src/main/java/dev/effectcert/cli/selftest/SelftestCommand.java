@@ -156,7 +156,7 @@ public final class SelftestCommand implements Callable<Integer> {
                 .map(Experiment::selectCellKind)
                 .orElse(CellKind.ORDINARY)) {
             case ORDINARY, UPGRADE, MEMBER_FAULTS -> Optional.empty();
-            case WALL_CLOCK, WALL_AND_MONOTONIC_CLOCK ->
+            case HOST_WALL_CLOCK, WALL_CLOCK, WALL_AND_MONOTONIC_CLOCK ->
                 Libfaketime.findLibrary().isPresent() ? Optional.empty() : Optional.of("clock fault needs libfaketime");
             case POWER_LOSS ->
                 Uncheck.get(PowerLossProbe::findUnconfinedFailure)

@@ -114,7 +114,15 @@ final class ProcessCell implements Cell, AutoCloseable {
     /** Must precede {@link #startProcesses}. */
     void enableClockShifts(Path library, ClockMode mode) {
         clocks = new CellClocks(
-                launcher.enableClockShifts(library, mode == ClockMode.WALL_AND_MONOTONIC), getRecorder());
+                launcher.enableClockShifts(
+                        library,
+                        mode == ClockMode.WALL_AND_MONOTONIC,
+                        processName -> mode != ClockMode.HOST_WALL || !isService(processName)),
+                getRecorder());
+    }
+
+    private boolean isService(String processName) {
+        return deployment.getServices().stream().map(Supervisor::getProcessName).anyMatch(processName::equals);
     }
 
     /** Makes the hosts start as the run's previous build. Must precede {@link #startProcesses}. */

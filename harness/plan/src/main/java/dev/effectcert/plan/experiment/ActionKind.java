@@ -77,7 +77,8 @@ public enum ActionKind {
 
     public ClockMode getClockMode() {
         return switch (this) {
-            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, SKEW_OTHER_CLOCK_AHEAD, JUMP_WALL_CLOCKS -> ClockMode.WALL;
+            case SKEW_CLOCK_AHEAD, SKEW_CLOCK_BEHIND, SKEW_OTHER_CLOCK_AHEAD -> ClockMode.HOST_WALL;
+            case JUMP_WALL_CLOCKS -> ClockMode.WALL;
             case JUMP_ALL_CLOCKS -> ClockMode.WALL_AND_MONOTONIC;
             default -> ClockMode.REAL;
         };

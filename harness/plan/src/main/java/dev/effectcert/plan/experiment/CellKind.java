@@ -7,6 +7,7 @@ public enum CellKind {
     UPGRADE,
     /** It starts like an ordinary one. Any of its experiments may end it with a failover, before it could repeat another. */
     MEMBER_FAULTS,
+    HOST_WALL_CLOCK,
     WALL_CLOCK,
     WALL_AND_MONOTONIC_CLOCK,
     /** Each crash drops the unsynced writes in the data directory of its process. */

@@ -4,6 +4,8 @@ package dev.effectcert.plan.experiment;
 public enum ClockMode {
     /** None: the processes run without a preloaded library. */
     REAL,
+    /** The hosts' wall clocks. Some services do not start with the library, so they run without it. */
+    HOST_WALL,
     WALL,
     WALL_AND_MONOTONIC;
 

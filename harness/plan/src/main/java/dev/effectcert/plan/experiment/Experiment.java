@@ -104,6 +104,7 @@ public record Experiment(
                         ? CellKind.MEMBER_FAULTS
                         : CellKind.ORDINARY;
             }
+            case HOST_WALL -> CellKind.HOST_WALL_CLOCK;
             case WALL -> CellKind.WALL_CLOCK;
             case WALL_AND_MONOTONIC -> CellKind.WALL_AND_MONOTONIC_CLOCK;
         };

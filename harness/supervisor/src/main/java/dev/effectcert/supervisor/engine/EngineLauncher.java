@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
@@ -45,6 +46,7 @@ public final class EngineLauncher implements AutoCloseable {
     private final Set<ProcessGroup> processes = ConcurrentHashMap.newKeySet();
     private final Set<NodeNamespace> namespaces = ConcurrentHashMap.newKeySet();
     private volatile @Nullable ProcessClocks clocks;
+    private volatile Predicate<String> isShiftable = _ -> false;
     private volatile @Nullable VolatileDisks disks;
     private volatile StartPolicy startPolicy = StartPolicy.SINGLE_ROUND;
     private volatile boolean closed;
@@ -95,8 +97,9 @@ public final class EngineLauncher implements AutoCloseable {
         return namespace;
     }
 
-    /** Preloads the libfaketime {@code library} into each process that starts from now on. */
-    public ProcessClocks enableClockShifts(Path library, boolean shiftsMonotonic) {
+    /** Preloads the libfaketime {@code library} into each process that starts from now on, if its name satisfies {@code isShiftable}. */
+    public ProcessClocks enableClockShifts(Path library, boolean shiftsMonotonic, Predicate<String> isShiftable) {
+        this.isShiftable = isShiftable;
         ProcessClocks openedClocks = runDirectory.openClocks(library, shiftsMonotonic);
         clocks = openedClocks;
         return openedClocks;
@@ -225,7 +228,7 @@ public final class EngineLauncher implements AutoCloseable {
         Map<String, String> environment = sandbox.createBaseEnvironment(command.image());
         command.environment().forEach((key, value) -> environment.put(key, Placeholders.expandText(value, variables)));
         environment.putAll(variables);
-        if (clocks != null) {
+        if (clocks != null && isShiftable.test(name)) {
             clocks.extendEnvironment(name, environment);
         }
         List<String> arguments = command.command().stream()

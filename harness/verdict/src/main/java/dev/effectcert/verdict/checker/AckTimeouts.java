@@ -50,7 +50,8 @@ record AckTimeouts(RunHistory history) {
                                 && fault.step() == attempt.event().step())
                 && history.log().listEvents(ActionReleased.class).stream()
                         .anyMatch(release -> release.event().timedOut() && isBetween(attempt, release, end))
-                && !HostActivity.isDisturbed(history, attempt.event().sender().host(), attempt, end);
+                && !HostActivity.isDisturbed(
+                        history, attempt.event().sender(), attempt.event().step(), attempt, end);
     }
 
     /** An engine that never retries may leave the connection open and complete the workflow. */

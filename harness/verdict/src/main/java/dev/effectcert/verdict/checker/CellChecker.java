@@ -97,6 +97,9 @@ public final class CellChecker {
         for (StepRecords step : steps) {
             effects.addStep(step);
             missingEffects.addStep(step);
+            if (Closing.runsOnFakedMonotonicClocks(history, step.getStep())) {
+                continue;
+            }
             Optional<Finding> repeat = repeats.classifyStep(step);
             repeat.ifPresent(createConsumer(Requirement.SINGLE_EFFECT, listener));
             checkers.forEach(

@@ -1,11 +1,13 @@
 package dev.effectcert.verdict.checker;
 
+import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.HostEvent.ClockShiftMissed;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.history.RunHistory;
@@ -77,6 +79,18 @@ record Closing(RunHistory history, boolean isCell) {
     /** Returns whether a closing workflow had made an attempt within {@code redeliveryHorizon} before {@code record}. */
     boolean wasActive(Recorded<?> record) {
         return record.timeNs() - history.streams().getLastClosingAttemptNs(record.getAgent()) < getHorizonNs();
+    }
+
+    /**
+     * Returns whether {@code step} is of a closing workflow that ran on faked monotonic clocks. There a sleep may never end, in
+     * the middle of a step and without a record. So the workflow shows only whether the cell still works, and has no findings.
+     */
+    static boolean runsOnFakedMonotonicClocks(RunHistory history, int step) {
+        return history.plan().getWorkflowOfStep(step).isClosing()
+                && new Closing(history, /* isCell= */ true).hasJumped()
+                && history.log().listEvents(ExperimentStarted.class).stream()
+                        .anyMatch(start ->
+                                start.event().experiment().selectCellKind() == CellKind.WALL_AND_MONOTONIC_CLOCK);
     }
 
     /** The harness's own jump of the clocks can hang a correct engine. That jump then counts as not covered. */

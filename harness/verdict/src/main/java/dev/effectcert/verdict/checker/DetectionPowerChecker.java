@@ -11,9 +11,11 @@ import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.Verdict.DetectionPower.Shares;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
+import dev.effectcert.verdict.history.Disturbances;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.timeline.Recorded;
+import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -117,11 +119,10 @@ final class DetectionPowerChecker implements Checker {
             long timeNs = history.clocks().estimateTimeNs(origin, agent) + delayNs;
             if (sender.host() != original.sender().host()
                     && history.incarnations().getLifetime(sender).containsTime(timeNs)
-                    && history.processFacts()
-                            .streamForHost(sender.host(), agent)
-                            .noneMatch(fault -> !fault.kind().isNoise()
-                                    && !fault.kind().hitsMembers()
-                                    && fault.period().containsTime(timeNs))) {
+                    && new Disturbances(history)
+                            .streamFacts(sender, agent, step.getStep(), new TimeRange(timeNs, timeNs))
+                            .noneMatch(fault ->
+                                    !fault.kind().isNoise() && !fault.kind().hitsMembers())) {
                 return Optional.of(new EvidenceRecord(
                         new RecordId(agent, Long.MAX_VALUE),
                         timeNs,

@@ -68,7 +68,7 @@ final class ExecutionIdChecker implements Checker {
         boolean wasHeld = step.findGateOpening(id).isPresent();
         return sender.equals(previous.event().sender())
                 && !hasSentBetween
-                && (wasHeld || HostActivity.isDisturbed(history, sender.host(), previous, entry));
+                && (wasHeld || HostActivity.isInterrupted(history, sender, step.getStep(), previous, entry));
     }
 
     private static Optional<Finding> findLogicalIdUse(StepRecords step) {

@@ -11,6 +11,7 @@ import dev.effectcert.protocol.manifest.Timings;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.facts.Fact;
+import dev.effectcert.verdict.history.Disturbances;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.text.Messages;
@@ -64,7 +65,7 @@ final class ResendAnalysis {
     }
 
     List<Finding> listFindings() {
-        return Stream.concat(findEndlessResends().stream(), findLateResend().stream())
+        return Stream.concat(findEndlessResends().stream(), findLateResend(/* countsOtherSteps= */ true).stream())
                 .toList();
     }
 
@@ -89,7 +90,8 @@ final class ResendAnalysis {
     private Optional<Finding> checkDelivery(List<Recorded<Attempt>> attempts) {
         int agent = attempts.getFirst().getAgent();
         Sender sender = attempts.getFirst().event().sender();
-        List<TimeRange> disturbed = convertPeriods(history.processFacts().streamForHost(sender.host(), agent), agent);
+        List<TimeRange> disturbed =
+                convertPeriods(streamDisturbances(attempts.getFirst(), attempts.getFirst(), attempts.getLast()), agent);
         Set<RecordId> anomalies = step.indexAckAnomalies().keySet();
         // A disturbance near an attempt can make its sender time out on an ack that the gateway sent promptly.
         Predicate<Recorded<Attempt>> isAcked = attempt -> !anomalies.contains(attempt.id())
@@ -110,6 +112,10 @@ final class ResendAnalysis {
                             .sum();
             if (responsiveNs > limitNs
                     && isAcked.test(sinceAck.get(index - 1))
+                    // An engine may record the ack at any time before the resend, and a disturbance can fail that
+                    // write.
+                    && disturbed.stream()
+                            .noneMatch(new TimeRange(sinceAck.get(index - 1).timeNs(), resend.timeNs())::overlapsRange)
                     && (isAfterCompletion(resend) || (neverEnded && isInQuietPhase(resend)))) {
                 resends.add(resend.id());
             }
@@ -124,7 +130,7 @@ final class ResendAnalysis {
     }
 
     /** Finds an attempt that followed a longer fault-free silence than the manifest allows. */
-    private Optional<Finding> findLateResend() {
+    Optional<Finding> findLateResend(boolean countsOtherSteps) {
         List<Recorded<Attempt>> attempts = step.getAttempts();
         for (int index = 1; index < attempts.size(); index++) {
             Recorded<Attempt> previous = attempts.get(index - 1);
@@ -137,7 +143,7 @@ final class ResendAnalysis {
                             ? 0
                             : timings.recoveryDeadline().toNanos());
             if (silence.getLengthNs() > allowedNs
-                    && silence.subtractRanges(listDelays(previous, resend)).stream()
+                    && silence.subtractRanges(listDelays(previous, resend, countsOtherSteps)).stream()
                             .anyMatch(gap -> gap.getLengthNs() - sumSchedulingDelaysNs(gap, resend) > allowedNs)) {
                 String predicate = "was sent again by "
                         + Messages.formatSender(resend.event().sender()) + " after "
@@ -151,21 +157,32 @@ final class ResendAnalysis {
     }
 
     /** Lists what could have delayed {@code resend}, on its clock. It may have queued behind other steps' slow acks, or other workflows' refusals. */
-    private List<TimeRange> listDelays(Recorded<Attempt> previous, Recorded<Attempt> resend) {
+    private List<TimeRange> listDelays(Recorded<Attempt> previous, Recorded<Attempt> resend, boolean countsOtherSteps) {
         int agent = resend.getAgent();
         List<TimeRange> delays = new ArrayList<>(convertPeriods(step.listHolds().stream(), agent));
         delays.addAll(convertPeriods(history.processFacts().streamCanaryLapses(agent), agent));
+        delays.addAll(convertPeriods(step.indexAckAnomalies().values().stream().filter(_ -> !countsOtherSteps), agent));
         for (Recorded<Attempt> attempt : List.of(previous, resend)) {
-            int host = attempt.event().sender().host();
-            delays.addAll(convertPeriods(history.processFacts().streamForHost(host, attempt.getAgent()), agent));
-            delays.addAll(convertPeriods(
-                    history.linkFacts().streamForSender(attempt.event().sender()), agent));
-            Stream.concat(
-                            history.streams().listSlowAckPeriods(host).stream(),
-                            history.indexSiblingRefusals(step.getStep(), host).values().stream())
-                    .forEach(period -> delays.add(clocks.convertRange(period, attempt.getAgent(), agent)));
+            delays.addAll(convertPeriods(streamDisturbances(attempt, previous, resend), agent));
+            if (countsOtherSteps) {
+                int host = attempt.event().sender().host();
+                Stream.concat(
+                                history.streams().listSlowAckPeriods(host).stream(),
+                                history.indexSiblingRefusals(step.getStep(), host).values().stream())
+                        .forEach(period -> delays.add(clocks.convertRange(period, attempt.getAgent(), agent)));
+            }
         }
         return delays;
+    }
+
+    /** Streams what touched the sender of {@code attempt} from {@code first} to {@code last}, or within an {@code ackTimeout} of them. */
+    private Stream<Fact> streamDisturbances(
+            Recorded<Attempt> attempt, Recorded<Attempt> first, Recorded<Attempt> last) {
+        int agent = attempt.getAgent();
+        TimeRange window = clocks.convertTime(first, agent)
+                .spanRange(clocks.convertTime(last, agent))
+                .addMargin(timings.ackTimeout().toNanos());
+        return new Disturbances(history).streamFacts(attempt.event().sender(), agent, step.getStep(), window);
     }
 
     /** A recovery computes, as when it replays a history. A resend after completion only waits, so a run queue cannot delay it. */

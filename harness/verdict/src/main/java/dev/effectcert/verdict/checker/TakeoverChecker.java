@@ -144,12 +144,13 @@ final class TakeoverChecker implements Checker {
             return Optional.empty();
         }
         Recorded<GateEntered> entry = successor.get();
+        Sender restartedOwner = new Sender(owner.host(), owner.incarnation() + 1);
         return findFaultAtGate(step, owner, Fault.Kind.CRASH)
                 .flatMap(crash -> history.log().findFaultEvent(crash, FaultHealed.class))
                 .flatMap(healing -> findRecoveryStart(step, healing, entry))
                 .filter(start -> clocks.measureElapsed(start, entry).minNs()
                                 > timings.recoveryDeadline().toNanos()
-                        && !HostActivity.isDisturbed(history, owner.host(), start, entry))
+                        && !HostActivity.isDisturbed(history, restartedOwner, step.getStep(), start, entry))
                 .map(start -> Finding.createForStep(
                         entry.event().sender().host() == owner.host()
                                 ? Reason.RECOVERY_DEADLINE_EXCEEDED

@@ -25,6 +25,7 @@ public final class ViolationFinder {
                 .selectNontrivialSteps()
                 .get(0, history.plan().getStepCount())
                 .stream()
+                .filter(step -> !Closing.runsOnFakedMonotonicClocks(history, step))
                 .limit(MAX_STEP_COUNT)
                 .toArray();
         RepeatClassifier repeats = new RepeatClassifier(history);

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.checker.LateResends;
 import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
 import dev.effectcert.verdict.history.RunHistory;
@@ -68,6 +69,38 @@ public final class WorkflowFindings {
             }
         });
         return steps;
+    }
+
+    /** Returns the steps that have a longer gap between two attempts than {@code redeliveryHorizon}. */
+    static BitSet selectStepsWithLongSilence(CellEvidence cell) {
+        long horizonNs =
+                cell.getPlan().getManifest().timings().redeliveryHorizon().toNanos();
+        BitSet steps = new BitSet();
+        Map<Integer, Long> lastAttemptTimesNs = new HashMap<>();
+        for (EvidenceRecord record : cell.getRecords()) {
+            if (record.event() instanceof Attempt attempt && attempt.step() >= 0) {
+                Long previousNs = lastAttemptTimesNs.put(attempt.step(), record.timeNs());
+                if (previousNs != null && record.timeNs() - previousNs > horizonNs) {
+                    steps.set(attempt.step());
+                }
+            }
+        }
+        return steps;
+    }
+
+    /** Returns those {@code steps} that have a late resend, as {@link LateResends#hasLateResend} defines it. */
+    static BitSet selectLateResends(CellEvidence cell, BitSet steps, boolean countsOtherSteps) {
+        BitSet lateSteps = new BitSet();
+        if (!steps.isEmpty()) {
+            RunHistory history = RunHistory.scanEvidence(cell, cell.getPlan());
+            new StepReader(cell, history, steps.stream(), Integer.MAX_VALUE)
+                    .readSteps(
+                            steps.cardinality(),
+                            Function.identity(),
+                            step -> lateSteps.set(
+                                    step.getStep(), LateResends.hasLateResend(history, step, countsOtherSteps)));
+        }
+        return lateSteps;
     }
 
     static List<Finding> listFindings(CellEvidence cell, Collection<PlannedWorkflow> workflows) {

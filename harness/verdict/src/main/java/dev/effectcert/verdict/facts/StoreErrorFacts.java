@@ -59,6 +59,15 @@ public final class StoreErrorFacts {
                 errors.streamRecords(sender, TimeRange.UNBOUNDED).map(error -> createFact(Kind.STORE_ERROR, error)));
     }
 
+    /** Streams every error around {@code window}. One of the store itself is noise unless it named {@code workflow}. */
+    public Stream<Fact> streamErrors(Sender sender, int workflow, TimeRange window) {
+        // A request can concern several workflows, and a client may delay all its requests after an error.
+        return errors.streamRecords(sender, window.addMargin(unrecordedNs))
+                .map(error -> error.event() instanceof RequestRejected
+                        ? createFact(Kind.STORE_ERROR, error)
+                        : attributeError(error, workflow).orElseGet(() -> createDoubt(error)));
+    }
+
     /**
      * Streams the first errors that followed the effect of an execution of {@code workflow}, or that aborted a transaction
      * which was open at its start. Later ones could explain no more.
