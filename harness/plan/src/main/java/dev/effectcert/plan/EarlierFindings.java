@@ -67,7 +67,9 @@ public final class EarlierFindings {
                                 .filter(point -> point.kind().isMessage()))
                 .distinct()
                 .toList();
-        Trace trace = new Trace(base, points, /* workflowVisible= */ true, /* dispatchDiffers= */ false);
+        List<String> shapes = points.stream().map(Point::shape).toList();
+        Trace trace =
+                new Trace(base, points, List.of(), /* workflowVisible= */ true, /* dispatchDiffers= */ false, shapes);
         // With that many pairs for each fault, every seed draws all of them.
         return PlannedExperiments.enumerateTraces(manifest, List.of(trace), 0, ProfileValidator.MAX_PAIRS_PER_FAULT)
                 .listAll()

@@ -45,7 +45,7 @@ class BudgetedSelectionTest {
     @Test
     void shouldSelectTheSameExperimentsInEveryProcess() {
         assertThat(Sha256.digestBytes(Json.encode(SELECTED)))
-                .isEqualTo("sha256:1ec49f7946488db83b4c193100990cd7c13dfcd36d0a85582ddb203ab46717e9");
+                .isEqualTo("sha256:4e3155a588566c9f59dc0ef266f1a350ac777d8835d6a0a4c25ac53f0d33863e");
     }
 
     @Test

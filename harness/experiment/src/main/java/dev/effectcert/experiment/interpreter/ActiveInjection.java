@@ -158,9 +158,13 @@ final class ActiveInjection {
         return state == State.APPLYING || state == State.IN_EFFECT;
     }
 
-    /** The host at the point can itself go on to the gate, if the action does not stop it. It then does so promptly. */
+    /**
+     * The host at the point can itself go on to the gate, if the action does not stop it. It then does so promptly. But the step after
+     * a child is the parent's, whichever host runs it.
+     */
     private boolean isSuccessor(Gate gate) {
         return gate.isRepeat()
+                || context.workflow().followsChild(gate)
                 || !gate.sender().equals(context.trigger().sender())
                 || sincePoint.hasReached(context.times().getReactionTime());
     }
@@ -260,10 +264,8 @@ final class ActiveInjection {
 
     /** A later repeat of a step that nobody holds needs no wait here: the cell runs until the quiet window has passed. */
     private Duration getObservationTime() {
-        // A late write can end the successor's lease, which only a third claim would show.
-        boolean followsLateMessage = injection.action() == ActionKind.DELAY_MESSAGE
-                && injection.release() == Release.SUCCESSOR_AT_GATE
-                && awaitedGate != null;
+        // A late write can end the lease of the execution at the gate, which only a further claim would show.
+        boolean followsLateMessage = injection.action() == ActionKind.DELAY_MESSAGE && awaitedGate != null;
         boolean hasLiveOwner = followsLateMessage
                 || context.background().isHoldingGates()
                 || (!injection.release().awaitsEvent()

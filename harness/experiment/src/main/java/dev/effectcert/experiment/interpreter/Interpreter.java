@@ -48,6 +48,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
 
     private final HoldTimes times;
     private final int firstHost;
+    private final boolean hasLateSubmission;
     private final Siblings siblings;
     private final MessageHolds holds;
     private final TestedWorkflow workflow;
@@ -92,6 +93,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         this.siblings = siblings;
         this.times = times;
         firstHost = experiment.computeFirstHost();
+        hasLateSubmission = experiment.precondition() == Precondition.LATE_SUBMISSION;
         injections = new InjectionSequence(experiment.injections(), siblings);
         boolean awaitsDispatch = experiment.precondition() == Precondition.CONTENDED
                 || experiment.injections().stream()
@@ -348,6 +350,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
     }
 
     private void advanceClient() {
+        if (defersSubmission()) {
+            sinceProgress.restart();
+            if (injections.streamStarted().findAny().isPresent() || !sinceEffect.hasReached(times.getHoldTimeout())) {
+                return;
+            }
+            // Beside the workflow, the same message would stage another experiment.
+            injections.cancelRemaining();
+        }
         if (!injections.isApplying()) {
             workflow.advanceSubmission(firstHost, times.getSettleTime());
         }
@@ -359,6 +369,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
         if (statusPolicy.isPollDue(sinceEffect)) {
             workflow.pollStatus(host -> affectsHost(host) || siblings.affectsHost(host));
         }
+    }
+
+    private boolean defersSubmission() {
+        return hasLateSubmission
+                && injections
+                        .findNextPoint()
+                        .filter(point -> point.kind() != Point.Kind.GATE)
+                        .isPresent();
     }
 
     private void endIfDone(boolean isCompleted) {

@@ -3,6 +3,7 @@ package dev.effectcert.experiment.trace;
 import dev.effectcert.proxy.message.Message;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** What the hosts of a cell send while they start, and while they have no workflow. Thread-safe. */
 public final class IdleTraffic {
@@ -41,6 +42,14 @@ public final class IdleTraffic {
     /** Returns whether a message of this shape and outcome occurs without a workflow. */
     public boolean containsMessage(Message message) {
         return signatures.contains(new Signature(message));
+    }
+
+    /** Returns the shapes that a ready host without a workflow sends, and that get a reply. */
+    Stream<String> streamAnsweredShapes() {
+        return signatures.stream()
+                .filter(signature -> signature.kind() == Message.Kind.REPLY)
+                .map(Signature::shape)
+                .filter(idleShapes::contains);
     }
 
     /** Returns whether a ready host without a workflow sends {@code shape}, as it does a poll. */

@@ -43,7 +43,37 @@ public final class PointExtractor {
                 List.copyOf(points),
                 listBackgroundPoints(base, runs, points, isVisible),
                 isVisible,
-                hasUntracedClaimRequest(dispatchedRun, runs));
+                hasUntracedClaimRequest(dispatchedRun, runs),
+                base.equals(Trace.DISPATCHED_WORKFLOW.withInjections(List.of()))
+                        ? listIdleShapes(runs, points)
+                        : List.of());
+    }
+
+    /** A scan may recur less often than the idle traffic was observed for, so the hosts that took no part in a run count too. */
+    private List<String> listIdleShapes(List<List<Observation>> runs, Set<Point> points) {
+        Set<String> pointShapes = points.stream().map(Point::shape).collect(Collectors.toSet());
+        return Stream.concat(
+                        idleTraffic.streamAnsweredShapes(),
+                        runs.stream()
+                                .flatMap(PointExtractor::streamRepliesToIdleHosts)
+                                .map(Message::shape)
+                                .filter(shape -> !pointShapes.contains(shape)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static Stream<Message> streamRepliesToIdleHosts(List<Observation> run) {
+        Set<Integer> busyHosts = run.stream()
+                .filter(Observation::namesWorkflow)
+                .flatMap(observation -> Stream.ofNullable(observation.message()))
+                .map(Message::host)
+                .collect(Collectors.toSet());
+        return run.stream()
+                .flatMap(observation -> Stream.ofNullable(observation.message()))
+                // Without a message that names the workflow, any host may be its executor.
+                .filter(message -> !busyHosts.isEmpty() && !busyHosts.contains(message.host()))
+                .filter(message -> message.kind() == Message.Kind.REPLY);
     }
 
     /** A task with a longer period than a gate's hold can fall into every traced run by chance. */

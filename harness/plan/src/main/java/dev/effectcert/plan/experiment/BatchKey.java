@@ -89,7 +89,7 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
     private static boolean canShareCell(Experiment experiment) {
         boolean hasSharedPrecondition = switch (experiment.precondition()) {
             case NONE, SETTLED_STEP, SECOND_WORKFLOW -> true;
-            case CONTENDED, BRANCHES_AT_GATES, BURST -> false;
+            case CONTENDED, BRANCHES_AT_GATES, BURST, LATE_SUBMISSION -> false;
         };
         return hasSharedPrecondition
                 && experiment.selectCellKind() == CellKind.ORDINARY

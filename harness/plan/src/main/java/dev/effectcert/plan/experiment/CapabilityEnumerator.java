@@ -27,18 +27,22 @@ final class CapabilityEnumerator {
                         Stream.of(WaitKind.values())
                                 .map(kind -> new Experiment(
                                         WorkflowShape.createWithWait(kind), Precondition.NONE, List.of())),
-                        Stream.of(FAILED_BODY, ChildEnumerator.BASE))
+                        Stream.of(FAILED_BODY, ChildEnumerator.BASE, ChildEnumerator.CONTINUED_BASE))
                 .filter(base -> manifest.capabilities().stream().anyMatch(base::usesCapability))
                 .toList();
     }
 
     /** Lists the required or the optional experiments from the trace of one of {@link #listBases}. */
     static List<Experiment> listExperiments(Manifest manifest, Trace trace, boolean isRequired) {
-        Stream<Experiment> experiments = Stream.concat(
-                        streamSequences(new ActionCatalog(manifest), trace), streamLateRetries(trace))
-                .filter(faults ->
-                        isRequired == faults.stream().map(Injection::point).allMatch(trace::isDeterministic))
-                .map(trace.base()::withInjections)
+        Stream<Experiment> candidates = trace.base().equals(ChildEnumerator.CONTINUED_BASE)
+                ? ChildEnumerator.streamContinuationFaults(manifest, trace)
+                : Stream.concat(streamSequences(new ActionCatalog(manifest), trace), streamLateRetries(trace))
+                        .map(trace.base()::withInjections);
+        Stream<Experiment> experiments = candidates
+                .filter(experiment -> isRequired
+                        == experiment.injections().stream()
+                                .map(Injection::point)
+                                .allMatch(trace::isDeterministic))
                 .distinct();
         boolean needsWesternSchedule = isRequired && trace.base().workflow().waitKind() == WaitKind.TICK;
         return Stream.concat(experiments, needsWesternSchedule ? streamWesternOutages() : Stream.empty())

@@ -4,6 +4,7 @@ import static dev.effectcert.plan.experiment.Release.AT_ONCE;
 import static dev.effectcert.plan.experiment.Release.PAST_TIMEOUTS;
 
 import dev.effectcert.plan.experiment.Point.Kind;
+import dev.effectcert.protocol.manifest.Manifest;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,7 +14,35 @@ final class ChildEnumerator {
     static final Point GATE = Point.atStep(Kind.GATE, 1);
     static final Point EFFECT = Point.atStep(Kind.EFFECT, 1);
 
+    /** A parent that is resumed twice repeats only a step that follows its child. */
+    static final Experiment CONTINUED_BASE = Enumerator.createExperiment(WorkflowShape.createWithStepAfterChild());
+
+    private static final int CONTINUED_STEP = 2;
+
     private ChildEnumerator() {}
+
+    /** Lists the faults from the child's effect until that of the next step. {@link #BASE} has the others at the child's messages. */
+    static Stream<Experiment> streamContinuationFaults(Manifest manifest, Trace trace) {
+        List<Point> points = trace.points().stream()
+                .filter(point -> point.kind().isMessage() && point.step() == CONTINUED_STEP)
+                .toList();
+        Stream<Injection> messageFaults = points.stream()
+                .flatMap(point -> Stream.of(
+                        // A late notification finds the parent at its next gate, if something else has resumed it.
+                        new Injection(point, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE),
+                        new Injection(point, ActionKind.DROP_MESSAGE, AT_ONCE),
+                        new Injection(point, ActionKind.CRASH_HOST, AT_ONCE)))
+                .filter(fault -> !Enumerator.hasEquivalentAtReply(fault));
+        Point gate = Point.atStep(Kind.GATE, CONTINUED_STEP);
+        // A recovered parent must not start its finished child again.
+        Stream<Injection> recoveries = Stream.of(
+                Enumerator.createCrash(manifest, gate), new Injection(gate, ActionKind.CRASH_ALL_HOSTS, AT_ONCE));
+        return Stream.concat(
+                Stream.concat(messageFaults, Stream.of(new Injection(gate, ActionKind.HOLD_STEP, PAST_TIMEOUTS)))
+                        .map(fault -> CONTINUED_BASE.withInjections(List.of(fault))),
+                recoveries.map(
+                        crash -> new Experiment(CONTINUED_BASE.workflow(), Precondition.SETTLED_STEP, List.of(crash))));
+    }
 
     /** Each removes the parent from whichever other host has it, while the child's owner lives. */
     static Stream<List<Injection>> streamParentFaults() {

@@ -33,6 +33,9 @@ public final class Enumerator {
             bases.add(createExperiment(
                     TWO_STEPS,
                     new Injection(Point.atStep(Kind.ATTEMPT, 0), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE)));
+            // Only this recovery has a checkpoint to read, and only a settled step shows that it was missed.
+            bases.add(new Experiment(
+                    TWO_STEPS, Precondition.SETTLED_STEP, List.of(createCrash(manifest, Point.atStep(Kind.GATE, 1)))));
         }
         bases.addAll(BranchEnumerator.listBases(manifest));
         bases.addAll(CapabilityEnumerator.listBases(manifest));
@@ -41,9 +44,16 @@ public final class Enumerator {
 
     /** Lists the experiments that a pass needs. */
     public static List<Experiment> listRequired(Manifest manifest, Trace trace) {
-        if (CapabilityEnumerator.listBases(manifest).contains(trace.base())) {
-            return CapabilityEnumerator.listExperiments(manifest, trace, /* isRequired= */ true);
-        }
+        List<Experiment> experiments = CapabilityEnumerator.listBases(manifest).contains(trace.base())
+                ? CapabilityEnumerator.listExperiments(manifest, trace, /* isRequired= */ true)
+                : listRequiredWithoutCapability(manifest, trace);
+        return Stream.concat(
+                        experiments.stream(),
+                        PowerLossEnumerator.listExperiments(manifest, trace, experiments).stream())
+                .toList();
+    }
+
+    private static List<Experiment> listRequiredWithoutCapability(Manifest manifest, Trace trace) {
         List<Experiment> experiments = new ArrayList<>();
         if (trace.base().equals(createExperiment(TWO_STEPS))) {
             experiments.addAll(listUntracedExperiments(manifest));
@@ -52,7 +62,6 @@ public final class Enumerator {
                 .filter(experiment -> isRequired(manifest, experiment, trace))
                 .forEach(experiments::add);
         experiments.addAll(MemberEnumerator.listExperiments(manifest, trace));
-        experiments.addAll(PowerLossEnumerator.listExperiments(manifest, trace, experiments));
         return experiments;
     }
 
@@ -73,6 +82,7 @@ public final class Enumerator {
         }
         return Stream.of(
                         ClockExperiments.listExperiments(manifest, trace).stream(),
+                        ScanEnumerator.streamExperiments(trace),
                         new PairSampler(new ActionCatalog(manifest), seed, pairsPerFault).samplePairs(trace).stream(),
                         streamFixedExperiments(manifest, trace)
                                 .filter(experiment -> !isRequired(manifest, experiment, trace)))
@@ -129,7 +139,7 @@ public final class Enumerator {
         };
     }
 
-    private static boolean admitsPrecondition(WorkflowShape workflow, Point point, Precondition precondition) {
+    static boolean admitsPrecondition(WorkflowShape workflow, Point point, Precondition precondition) {
         if (workflow.equals(THREE_STEPS)) {
             // Only the middle step is new. Its points run with a settled step if they follow its gate.
             return point.computeLatestGate() == 0
@@ -138,7 +148,7 @@ public final class Enumerator {
         }
         return switch (precondition) {
             case NONE -> true;
-            case CONTENDED, BRANCHES_AT_GATES -> false;
+            case CONTENDED, BRANCHES_AT_GATES, LATE_SUBMISSION -> false;
             case BURST -> workflow.equals(TWO_STEPS) && point.step() == 0;
             case SETTLED_STEP -> point.computeLatestGate() >= 1;
             case SECOND_WORKFLOW ->

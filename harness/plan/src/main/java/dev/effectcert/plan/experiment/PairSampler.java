@@ -27,6 +27,14 @@ record PairSampler(ActionCatalog catalog, long seed, int pairsPerFault) {
         List<Injection> injections = catalog.listInjections(base.workflow(), trace.points()).stream()
                 .filter(injection -> injection.action() != ActionKind.DISPATCH_TO_RIVALS)
                 .toList();
+        if (base.precondition() == Precondition.SETTLED_STEP) {
+            // The other faults do to this recovery what they do to that of the first step.
+            return injections.stream()
+                    .filter(second -> second.point().kind().isMessage()
+                            && (displacesSuccessor(second) || interruptsRecovery(second)))
+                    .map(second -> appendInjection(base, second))
+                    .toList();
+        }
         if (!base.injections().isEmpty()) {
             Stream<Injection> messageFaults = shuffleInjections(base, injections)
                     .filter(second -> second.point().kind().isMessage())

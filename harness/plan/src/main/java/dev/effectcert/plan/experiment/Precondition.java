@@ -12,7 +12,9 @@ public enum Precondition {
     /** Other workflows wait at their gates throughout, one on each host that takes one. */
     SECOND_WORKFLOW(" beside a second workflow that waits at its gate"),
     /** Other workflows are submitted at the same moment and are not held, so that one poll can claim them with it. */
-    BURST(" that is submitted in a burst of others");
+    BURST(" that is submitted in a burst of others"),
+    /** The hosts are idle at the first fault. The workflow is submitted only once the faults before its first gate are applied. */
+    LATE_SUBMISSION(" that is submitted after the first faults");
 
     private final String suffix;
 

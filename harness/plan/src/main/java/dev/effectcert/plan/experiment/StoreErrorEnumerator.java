@@ -26,11 +26,13 @@ final class StoreErrorEnumerator {
                 Stream.of(Stream.of(List.of(FINAL_STOP)), errors, streamLaterTakeovers(manifest, trace))
                         .flatMap(sequences -> sequences)
                         .map(trace.base()::withInjections),
-                // An error excuses the repeat of an earlier step unless that step is settled.
-                streamErrors(manifest, trace)
-                        .filter(error -> error.point().computeLatestGate() >= 1)
-                        .map(error ->
-                                new Experiment(WorkflowShape.TWO_STEPS, Precondition.SETTLED_STEP, List.of(error))));
+                // An error excuses the repeat of an earlier step unless that step is settled, and none of another
+                // workflow's step.
+                Stream.of(Precondition.SETTLED_STEP, Precondition.SECOND_WORKFLOW)
+                        .flatMap(precondition -> streamErrors(manifest, trace)
+                                .filter(error -> Enumerator.admitsPrecondition(
+                                        WorkflowShape.TWO_STEPS, error.point(), precondition))
+                                .map(error -> new Experiment(WorkflowShape.TWO_STEPS, precondition, List.of(error)))));
     }
 
     private static Stream<Injection> streamErrors(Manifest manifest, Trace trace) {

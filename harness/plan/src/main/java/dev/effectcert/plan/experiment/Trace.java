@@ -1,6 +1,7 @@
 package dev.effectcert.plan.experiment;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The points that every one of several runs of {@code base} passed after its last fault.
@@ -10,18 +11,33 @@ import java.util.List;
  * @param backgroundPoints those of {@code points} that a periodic task or a new connection may have sent, or that are unreadable, which need not recur in every workflow
  * @param workflowVisible whether a message contained the workflow's id, which TLS prevents
  * @param dispatchDiffers whether a dispatched claim sent a request that no production claim did
+ * @param idleShapes the sorted shapes of the replies to hosts that have no workflow; absent before version 0.6.0
  */
 public record Trace(
         Experiment base,
         List<Point> points,
         List<Point> backgroundPoints,
         boolean workflowVisible,
-        boolean dispatchDiffers) {
+        boolean dispatchDiffers,
+        List<String> idleShapes) {
     /** It runs once after the trace of the plain workflow, and gives {@code dispatchDiffers}. */
     public static final Experiment DISPATCHED_WORKFLOW = new Experiment(
             WorkflowShape.TWO_STEPS,
             Precondition.NONE,
             List.of(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE)));
+
+    public Trace {
+        idleShapes = Objects.requireNonNullElse(idleShapes, List.of());
+    }
+
+    public Trace(
+            Experiment base,
+            List<Point> points,
+            List<Point> backgroundPoints,
+            boolean workflowVisible,
+            boolean dispatchDiffers) {
+        this(base, points, backgroundPoints, workflowVisible, dispatchDiffers, List.of());
+    }
 
     public Trace(Experiment base, List<Point> points, boolean workflowVisible, boolean dispatchDiffers) {
         this(base, points, List.of(), workflowVisible, dispatchDiffers);

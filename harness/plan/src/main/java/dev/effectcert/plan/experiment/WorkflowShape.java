@@ -49,6 +49,10 @@ public record WorkflowShape(
         return new WorkflowShape(2, false, 1, 1, 0, null, null, null, true);
     }
 
+    static WorkflowShape createWithStepAfterChild() {
+        return new WorkflowShape(3, false, 2, 2, 0, null, null, null, true);
+    }
+
     public boolean hasChild() {
         return Boolean.TRUE.equals(child);
     }
@@ -68,7 +72,7 @@ public record WorkflowShape(
     /** Returns a noun phrase, such as "a 2-step workflow". */
     public String describeShape() {
         if (hasChild()) {
-            return "a workflow whose second step runs in a child workflow";
+            return "a workflow whose second step runs in a child workflow" + (stepCount > 2 ? " before its third" : "");
         }
         if (waitKind != null) {
             return waitKind.describeWorkflow() + (timeZone == null ? "" : " in the time zone " + timeZone);

@@ -38,7 +38,8 @@ class CapabilityEnumeratorTest {
     @Test
     void shouldRequireFaultsOfAChildAndOfBothHostsThatMayHaveItsParent() {
         Manifest manifest = Manifests.load(Path.of("../../engines/variants/derived-child-id.yaml"));
-        assertThat(CapabilityEnumerator.listBases(manifest)).containsExactly(ChildEnumerator.BASE);
+        assertThat(CapabilityEnumerator.listBases(manifest))
+                .containsExactly(ChildEnumerator.BASE, ChildEnumerator.CONTINUED_BASE);
 
         assertThat(Enumerator.listRequired(manifest, createTrace(ChildEnumerator.BASE, true)))
                 .allMatch(experiment -> experiment.workflow().hasChild())
@@ -48,6 +49,20 @@ class CapabilityEnumeratorTest {
                         List.of(
                                 new Injection(ChildEnumerator.GATE, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE),
                                 new Injection(Point.PREVIOUS_FAULT, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE)));
+    }
+
+    @Test
+    void shouldRequireALateMessageAndARecoveryAtTheStepAfterAChild() {
+        Manifest manifest = Manifests.load(Path.of("../../engines/variants/derived-child-id.yaml"));
+        Point notification = new Point(Point.Kind.REQUEST, 2, "notify ?", Point.Filter.NAMES_WORKFLOW);
+        Trace trace = new Trace(ChildEnumerator.CONTINUED_BASE, List.of(notification), true, false);
+
+        assertThat(Enumerator.listRequired(manifest, trace))
+                .allMatch(experiment -> experiment.workflow().stepCount() == 3)
+                .map(experiment -> experiment.injections().getFirst())
+                .contains(
+                        new Injection(notification, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE),
+                        new Injection(Point.atStep(Point.Kind.GATE, 2), ActionKind.CRASH_HOST, Release.COMPLETION));
     }
 
     @Test
@@ -123,6 +138,7 @@ class CapabilityEnumeratorTest {
 
         assertThat(Enumerator.listRequired(MANIFEST, createTrace(schedule, true)))
                 .filteredOn(experiment -> experiment.describeExperiment().contains("in the time zone"))
+                .filteredOn(experiment -> !experiment.hasPowerLoss())
                 .hasSize(6)
                 .allSatisfy(
                         experiment -> assertThat(ZoneId.of(experiment.workflow().timeZone())

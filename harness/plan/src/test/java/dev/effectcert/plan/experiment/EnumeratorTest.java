@@ -3,6 +3,7 @@ package dev.effectcert.plan.experiment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.effectcert.plan.EarlierFindings;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -52,6 +53,50 @@ class EnumeratorTest {
     }
 
     @Test
+    void shouldRequireTheCrashOfEveryHostAsALossOfPower() {
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
+                .filteredOn(Experiment::hasPowerLoss)
+                .map(Experiment::injections)
+                .contains(List.of(new Injection(
+                        Point.atStep(Point.Kind.EFFECT, 1), ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE)));
+    }
+
+    @Test
+    void shouldInjectEachStoreErrorBesideASecondWorkflow() {
+        assertThat(PlannedExperiments.enumerateTraces(MANIFEST, List.of(TRACE), 1, 0)
+                        .listAll())
+                .filteredOn(experiment -> experiment.precondition() == Precondition.SECOND_WORKFLOW)
+                .map(experiment -> experiment.injections().getFirst().action())
+                .contains(ActionKind.REJECT_REQUEST, ActionKind.REJECT_EQUAL_REQUESTS, ActionKind.REJECT_ALL_REQUESTS);
+    }
+
+    @Test
+    void shouldFailEachRequestOfARecoveryThatFollowsASettledStep() {
+        Experiment base = BASES.stream()
+                .filter(candidate -> candidate.precondition() == Precondition.SETTLED_STEP)
+                .findFirst()
+                .orElseThrow();
+        Point read = new Point(Point.Kind.REQUEST, 1, "read checkpoint ?", Point.Filter.NAMES_WORKFLOW);
+
+        assertThat(Enumerator.listOptional(MANIFEST, new Trace(base, List.of(read), true, false), 1, 1))
+                .allMatch(experiment -> experiment.precondition() == Precondition.SETTLED_STEP)
+                .map(experiment -> experiment.injections().getLast().action())
+                .containsExactlyInAnyOrder(
+                        ActionKind.DELAY_MESSAGE, ActionKind.DROP_MESSAGE, ActionKind.REJECT_REQUEST);
+    }
+
+    @Test
+    void shouldInterruptEachIdleRequestWhileTheOtherHostsRestart() {
+        Trace trace = new Trace(TRACE.base(), POINTS, List.of(), true, false, List.of("list claims", "list hosts"));
+
+        assertThat(Enumerator.listOptional(MANIFEST, trace, 1, 0))
+                .filteredOn(experiment -> experiment.precondition() == Precondition.LATE_SUBMISSION)
+                .allMatch(experiment -> EarlierFindings.isApplicable(experiment, MANIFEST))
+                .map(experiment -> experiment.injections().getFirst().point().shape())
+                .containsExactly("list claims", "list hosts");
+    }
+
+    @Test
     void shouldRequireEveryActionAndPreconditionUnderDistinctIds() {
         List<Experiment> experiments = Enumerator.listRequired(MANIFEST, TRACE);
         List<Experiment> withScenarios = Stream.concat(
@@ -88,7 +133,9 @@ class EnumeratorTest {
                 .flatMap(Experiment::injections)
                 .map(Injection::point)
                 .containsAll(POINTS);
-        assertThat(withScenarios).map(Experiment::precondition).contains(Precondition.values());
+        assertThat(withScenarios)
+                .map(Experiment::precondition)
+                .containsAll(EnumSet.complementOf(EnumSet.of(Precondition.LATE_SUBMISSION)));
         assertThat(experiments).map(Experiment::computeId).doesNotHaveDuplicates();
     }
 

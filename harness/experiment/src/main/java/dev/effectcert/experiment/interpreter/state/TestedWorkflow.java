@@ -80,6 +80,10 @@ public sealed class TestedWorkflow permits TestedSchedule {
         return shape.firstTestedStep() <= stepIndex && stepIndex <= shape.lastTestedStep();
     }
 
+    public boolean followsChild(Gate gate) {
+        return shape.hasChild() && gate.step() > WorkflowSpec.WAITING_STEP;
+    }
+
     public CellWorkflow getDeclaration() {
         return declaration;
     }
