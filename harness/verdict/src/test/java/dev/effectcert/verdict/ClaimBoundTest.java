@@ -16,6 +16,7 @@ import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -74,6 +75,36 @@ class ClaimBoundTest {
                 .partitionHost(A, SERVICES, -3000, -200)
                 .sendNeighbor(-1, new Sender(dependencyHost, 1), 0);
         nameWorkflow(script, A, namedMs, 0).assertRepeat(expected);
+    }
+
+    /** Host A is partitioned until 20 ms before it sends the previous step. The message that names the workflow claims it. */
+    @ParameterizedTest
+    @CsvSource({
+        "-3200, -3100, 0, EXPLAINED_REPEAT",
+        "-35, -21, 2800, UNDETERMINED_REPEAT",
+        "-2500, -21, 2800, UNDETERMINED_REPEAT",
+        "-2500, -2490, 0, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainNoLaterStepByAHoldThatPrecededTheWorkflowsLease(
+            long submissionMs, long namedMs, long requestAgeMs, Reason expected) {
+        var script = submitWorkflow(scriptRepeat(23), submissionMs)
+                .partitionHost(A, SERVICES, -3040, -20)
+                .sendNeighbor(-1, A, 0);
+        nameWorkflow(script, A, namedMs, requestAgeMs).assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-4000, EXPLAINED_REPEAT", "-10, UNDETERMINED_REPEAT"})
+    void shouldExplainNothingByAHostLeaseThatEndedBeforeTheSubmission(long submissionMs, Reason expected) {
+        submitWorkflow(scriptRepeat(50), submissionMs)
+                .partitionHost(A, SERVICES, -3000, 5)
+                .assertRepeat(expected);
+    }
+
+    private static StepScript submitWorkflow(StepScript script, long timeMs) {
+        PlannedWorkflow workflow = script.history.plan.getWorkflowOfStep(script.step);
+        script.history.removeEvents(WorkflowSubmitted.class, event -> event.workflow() == workflow.index());
+        return script.addEvent(timeMs, new WorkflowSubmitted(workflow.index(), workflow.host()));
     }
 
     @Test

@@ -13,6 +13,8 @@ import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
 import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
+import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,5 +95,56 @@ class FailedAttemptRuleTest {
             script.sendEffect(A, "execution" + index, 2500 + index);
         }
         script.assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 305", "0, 2500", "1, 305", "1, 2500"})
+    void shouldLetARefusalExcuseNothingAfterTheAckOfARetry(int successorHost, long repeatMs) {
+        scriptRefusal()
+                .sendEffect(A, "first", 300)
+                .sendEffect(successorHost == A.host() ? A : B, "second", repeatMs)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WITHHELD, 1500", "LATE, 1500", "CONNECTION_CLOSED, 60", "DROPPED, 15"})
+    void shouldLetAMissingAckExcuseNothingAfterTheAckOfARetry(AckOutcome outcome, long endMs) {
+        scriptStep()
+                .sendEffect(A, "first", 10)
+                .delayAck(A, outcome, 10, endMs)
+                .sendEffect(A, "first", endMs + 100)
+                .sendEffect(A, "second", endMs + 105)
+                .assertRepeat(UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatThatBeganBeforeTheRetry() {
+        scriptRefusal().sendEffect(B, "second", 200).sendEffect(A, "first", 300).assertRepeat(AVOIDABLE_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatIfTheRetryFailedToo() {
+        scriptRefusal()
+                .sendEffect(A, "first", 300)
+                .delayAck(A, AckOutcome.WITHHELD, 300, 1800)
+                .sendEffect(A, "second", 400)
+                .assertRepeat(AVOIDABLE_REPEAT);
+    }
+
+    @Test
+    void shouldLeaveDoubtIfNoiseCanHaveKeptTheAckOfTheRetryFromItsSender() {
+        scriptRefusal()
+                .sendEffect(A, "first", 300)
+                .stallHost(A, 301, 900)
+                .sendEffect(A, "second", 905)
+                .assertRepeat(UNDETERMINED_REPEAT);
+    }
+
+    /** The receiver refuses the first attempt of the execution "first" at 10 ms. */
+    private static StepScript scriptRefusal() {
+        StepScript script = scriptStep();
+        String id = "first" + script.step;
+        return script.addEvent(
+                10, new AttemptRefused(script.step, A, "step" + script.step, id, id, Refusal.UNAVAILABLE));
     }
 }

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.topology.NodeId;
@@ -215,13 +216,98 @@ class MemberFaultTest {
                 .assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"CRASH, 1220", "CRASH, 2500", "PAUSE, 2500", "PARTITION, 2500"})
+    void shouldLetNoFaultOfAMemberWhoseCallHadFinishedEndALease(Fault.Kind kind, long successorMs) {
+        pushStep("lease", successorMs);
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, 500);
+        injectFault(kind, FOLLOWER);
+        script.assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatByTheCrashOfACallerIfARequestOfTheOwnerFailed() {
+        pushStep("lease", 2500);
+        injectFault(Fault.Kind.CRASH, FOLLOWER);
+        endConnection(PRIMARY, RequestState.PENDING);
+        script.assertRepeat(Reason.AVOIDABLE_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatByTheHoldOfACallerIfTheOwnerIsNotKnownToUseAnotherMember() {
+        pushStep("lease", 2500);
+        injectFault(Fault.Kind.PARTITION, FOLLOWER);
+        script.assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @Test
+    void shouldExplainARepeatByTheHoldOfACallerUnderConnectionOwnership() {
+        pushStep("connection", 2500);
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, 500);
+        injectFault(Fault.Kind.PAUSE, FOLLOWER);
+        script.assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CRASH, 3020, AVOIDABLE_REPEAT", "CRASH, 20, UNJUSTIFIED_REPEAT", "PAUSE, 20, EXPLAINED_REPEAT"})
+    void shouldExplainARepeatByTheFaultOfACallerThatCanHaveLostTheResult(
+            Fault.Kind kind, long startMs, Reason expected) {
+        pushStep("lease", 6000);
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, 2);
+        injectFault(kind, FOLLOWER, startMs);
+        script.assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "connection, PAUSE, 1, EXPLAINED_REPEAT",
+        "connection, CRASH, 1, EXPLAINED_REPEAT",
+        "lease, PAUSE, 1, EXPLAINED_REPEAT",
+        "connection, PAUSE, 2, UNJUSTIFIED_REPEAT"
+    })
+    void shouldExplainARepeatByTheFaultOfALockServiceThatThePushingMemberUses(
+            String ownership, Fault.Kind kind, int clientIndex, Reason expected) {
+        pushStep(ownership, 2500);
+        script.addEvent(-5000, new MemberContacted(NodeId.ofMember("store", clientIndex), LOCKS));
+        injectFault(kind, LOCKS);
+        script.assertRepeat(expected);
+    }
+
+    @Test
+    void shouldLeaveDoubtAfterThePauseOfAnotherMemberOfTheLockService() {
+        script = scriptStep("connection", "server", 2);
+        pushStep(2500);
+        script.addEvent(-5000, new MemberContacted(FOLLOWER, NodeId.ofMember("locks", 1)));
+        injectFault(Fault.Kind.PAUSE, LOCKS);
+        script.assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    private void pushStep(String ownership, long successorMs) {
+        script = scriptStep(ownership, "server", 1);
+        pushStep(successorMs);
+    }
+
+    /** The second member of "store" calls host A, which stays at its gate for 3 s. */
+    private void pushStep(long successorMs) {
+        int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
+        script.addEvent(1, new MemberServed(NodeId.ofHost(A.host()), FOLLOWER, workflow, /* pushed= */ true))
+                .holdAtGate(A, "first", 5, 3000)
+                .sendEffect(A, "first", 3010)
+                .holdAtGate(B, "second", successorMs, successorMs)
+                .sendEffect(B, "second", successorMs + 1);
+    }
+
     private static StepScript scriptStep(String ownership) {
+        return scriptStep(ownership, null, 1);
+    }
+
+    private static StepScript scriptStep(String ownership, String assignment, int lockMemberCount) {
         ObjectNode fields =
                 Json.MAPPER.valueToTree(Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT));
         ObjectNode store = (ObjectNode) fields.at("/services/0");
-        fields.withArray("services").add(store.deepCopy().put("name", "locks"));
+        fields.withArray("services").add(store.deepCopy().put("name", "locks").put("replicas", lockMemberCount));
         store.put("replicas", 3);
-        fields.put("ownership", ownership);
+        fields.put("ownership", ownership).put("assignment", assignment);
         return History.createWithMemberFaults(Json.MAPPER.convertValue(fields, Manifest.class))
                 .scriptLoadStep(3);
     }

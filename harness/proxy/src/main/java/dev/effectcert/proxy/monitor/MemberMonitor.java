@@ -1,6 +1,8 @@
 package dev.effectcert.proxy.monitor;
 
 import dev.effectcert.evidence.Recorder;
+import dev.effectcert.evidence.event.MemberEvent;
+import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.topology.Link;
 import dev.effectcert.plan.topology.NodeId;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Records which members of one deployment serve each workflow, from the ids in the traffic. Thread-safe. */
 public final class MemberMonitor {
     private final Recorder recorder;
-    private final Set<MemberServed> records = ConcurrentHashMap.newKeySet();
+    private final Set<MemberEvent> records = ConcurrentHashMap.newKeySet();
     private final Set<NodeId> servingMembers = ConcurrentHashMap.newKeySet();
     private final Map<NodeId, NodeId> servingMembersByClient = new ConcurrentHashMap<>();
     private final Map<NodeId, NodeId> contactedMembersByClient = new ConcurrentHashMap<>();
@@ -29,12 +31,12 @@ public final class MemberMonitor {
     /** At least one end of {@code link} is a member. */
     public ConnectionObserver observeLink(Link link) {
         if (link.target().namesHost()) {
-            return new TrafficObserver(link.target(), link.source());
+            return new TrafficObserver(link.target(), link.source(), /* isPush= */ true);
         }
         // The members of one service replicate to each other, which serves nobody.
         return Objects.equals(link.source().service(), link.target().service())
                 ? ConnectionObserver.NONE
-                : new TrafficObserver(link.source(), link.target());
+                : new TrafficObserver(link.source(), link.target(), /* isPush= */ false);
     }
 
     /**
@@ -59,12 +61,12 @@ public final class MemberMonitor {
         }
     }
 
-    private void noteWorkflow(NodeId client, NodeId member, long workflow) {
+    private void noteWorkflow(NodeId client, NodeId member, long workflow, boolean isPush) {
         if (workflow > Integer.MAX_VALUE) {
             return;
         }
         servingMembersByClient.put(client, member);
-        MemberServed record = new MemberServed(client, member, (int) workflow);
+        MemberServed record = new MemberServed(client, member, (int) workflow, isPush ? true : null);
         if (records.add(record)) {
             servingMembers.add(member);
             recorder.recordEvent(record);
@@ -76,11 +78,12 @@ public final class MemberMonitor {
         private final NodeId member;
         private final WorkflowIdScanner requestScanner;
         private final WorkflowIdScanner replyScanner;
+        private boolean hasSentData;
 
-        TrafficObserver(NodeId client, NodeId member) {
+        TrafficObserver(NodeId client, NodeId member, boolean isPush) {
             this.client = client;
             this.member = member;
-            LongConsumer workflowConsumer = workflow -> noteWorkflow(client, member, workflow);
+            LongConsumer workflowConsumer = workflow -> noteWorkflow(client, member, workflow, isPush);
             requestScanner = new WorkflowIdScanner(workflowConsumer);
             replyScanner = new WorkflowIdScanner(workflowConsumer);
         }
@@ -89,6 +92,13 @@ public final class MemberMonitor {
         public void onData(boolean fromClient, ByteBuf data) {
             if (!servingMembersByClient.containsKey(client)) {
                 contactedMembersByClient.put(client, member);
+            }
+            if (fromClient && !hasSentData && !client.namesHost()) {
+                hasSentData = true;
+                MemberContacted contact = new MemberContacted(client, member);
+                if (records.add(contact)) {
+                    recorder.recordEvent(contact);
+                }
             }
             // A replica that is a service of its own opens the connection on which it receives every write.
             if (fromClient || client.namesHost()) {

@@ -3,6 +3,7 @@ package dev.effectcert.proxy.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
+import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.topology.Link;
 import dev.effectcert.plan.topology.NodeId;
@@ -28,7 +29,8 @@ class MemberMonitorTest {
         sendData(HOST, FOLLOWER, /* fromClient= */ true, "PING");
 
         assertThat(recorder.events)
-                .containsExactly(new MemberServed(HOST, PRIMARY, 7), new MemberServed(HOST, SERVER, 7));
+                .containsExactly(
+                        new MemberServed(HOST, PRIMARY, 7), new MemberServed(HOST, SERVER, 7, /* pushed= */ true));
         assertThat(monitor.findServingMember(HOST.index())).contains(SERVER);
     }
 
@@ -43,8 +45,10 @@ class MemberMonitorTest {
     @Test
     void shouldRecordTheStoreBehindAServer() {
         sendData(SERVER, PRIMARY, /* fromClient= */ true, ID);
+        sendData(SERVER, PRIMARY, /* fromClient= */ true, "PING");
 
-        assertThat(recorder.events).containsExactly(new MemberServed(SERVER, PRIMARY, 7));
+        assertThat(recorder.events)
+                .containsExactly(new MemberContacted(SERVER, PRIMARY), new MemberServed(SERVER, PRIMARY, 7));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.effectcert.report.text;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.MemberEvent;
 import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
+import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Plan;
@@ -22,7 +23,7 @@ final class MemberDescriber {
 
     EventText describeEvent(MemberEvent event) {
         return switch (event) {
-            case MemberServed(NodeId client, NodeId member, int _) ->
+            case MemberServed(NodeId client, NodeId member, int _, Boolean _) ->
                 new EventText(
                         List.of(client.namesHost() ? client.index() : StepEvent.SERVICES),
                         Kind.DETAIL,
@@ -30,6 +31,12 @@ final class MemberDescriber {
                         client.namesHost()
                                 ? "its link to %s began to carry the workflow's id".formatted(formatNode(member))
                                 : "%s sent the workflow's id to %s".formatted(formatNode(client), formatNode(member)));
+            case MemberContacted(NodeId client, NodeId member) ->
+                new EventText(
+                        List.of(StepEvent.SERVICES),
+                        Kind.DETAIL,
+                        "contacted",
+                        "%s began to use %s".formatted(formatNode(client), formatNode(member)));
             case FailoverSuspected _ ->
                 new EventText(
                         List.of(StepEvent.SERVICES),

@@ -95,6 +95,11 @@ public final class ConnectionFacts {
         return ends.streamRecords(sender, window).findAny().isPresent();
     }
 
+    /** Returns whether a connection of {@code sender} ended in {@code window} with a request or a call unanswered. */
+    public boolean hasUnansweredRequest(Sender sender, TimeRange window) {
+        return ends.streamRecords(sender, window).anyMatch(ConnectionFacts::hasFailedRequest);
+    }
+
     /** Returns the first request of {@code sender} to {@code target} that failed in {@code window}. */
     public Optional<Recorded<ConnectionEnded>> findFailedRequest(Sender sender, NodeId target, TimeRange window) {
         return ends.streamRecords(sender, window)

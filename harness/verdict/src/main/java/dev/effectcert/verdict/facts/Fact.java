@@ -73,11 +73,15 @@ public record Fact(
         /** One framed request, which is normally answered at once, waited for all of {@code takeoverTimeout}. */
         SLOW_STORE(Category.UNREACHABLE, PROVEN, "a request that a service left unanswered for %s"),
         REJECTION_HOLD(Category.UNREACHABLE, PROVEN, "requests that the harness answered with errors for %s"),
+        /** The agent recorded nothing for a whole lease. Every link passes through it. */
+        AGENT_FREEZE(Category.UNREACHABLE, PROVEN, "a freeze of the lab's agent of %s"),
         AGENT_STALL(Category.UNREACHABLE, POSSIBLE, "a stall of the lab's agent of %s"),
         DISK_STALL(Category.UNREACHABLE, POSSIBLE, "a stall of the lab's disk of %s"),
         HOST_STALL(Category.UNREACHABLE, POSSIBLE, "%s without any traffic from the host"),
         SERVICE_DELAY(Category.UNREACHABLE, POSSIBLE, "%s of waiting for a service"),
         STATUS_DELAY(Category.UNREACHABLE, POSSIBLE, "%s of slow status requests"),
+        /** It hit a member that the pushing server does not use, but which can lead those that it does use. */
+        COORDINATION_FAULT(Category.UNREACHABLE, POSSIBLE, "a fault of %s in a service that its server uses"),
         SLOW_CLAIM(Category.UNREACHABLE, POSSIBLE, "a claim that took %s"),
         /**
          * It can be the host's sign of life, or the mere acknowledgement of a grant. It begins with the request, and

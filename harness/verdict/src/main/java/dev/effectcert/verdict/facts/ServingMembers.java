@@ -31,6 +31,12 @@ public final class ServingMembers {
     /** Each list holds pairs of an encoded link and the time of its record. */
     private final Map<Integer, LongArrayList> linksByWorkflow = new ConcurrentHashMap<>();
 
+    /** As {@link #linksByWorkflow}, but for the connections that members opened to hosts. */
+    private final Map<Integer, LongArrayList> pushesByWorkflow = new ConcurrentHashMap<>();
+
+    /** The services of which any member has served a workflow. */
+    private final Set<String> servingServices = ConcurrentHashMap.newKeySet();
+
     public ServingMembers(Plan plan) {
         members = NodeId.listMembers(plan.getManifest());
         unreplicatedServices = plan.getManifest().services().stream()
@@ -42,7 +48,9 @@ public final class ServingMembers {
     public void addRecord(MemberServed record, long timeNs) {
         long link = encodeLink(record.client().namesHost() ? record.client().index() : MEMBER_CLIENT, record.member());
         firstUsesNs.merge(link, timeNs, Math::min);
-        LongArrayList links = linksByWorkflow.computeIfAbsent(record.workflow(), _ -> new LongArrayList());
+        servingServices.add(Objects.requireNonNull(record.member().service()));
+        LongArrayList links = (Boolean.TRUE.equals(record.pushed()) ? pushesByWorkflow : linksByWorkflow)
+                .computeIfAbsent(record.workflow(), _ -> new LongArrayList());
         synchronized (links) {
             links.add(link);
             links.add(timeNs);
@@ -52,6 +60,23 @@ public final class ServingMembers {
     /** Returns whether {@code member} had served {@code workflow} for {@code host} by {@code timeNs}, on that host's clock. */
     public boolean hasServedHost(NodeId member, PlannedWorkflow workflow, int host, long timeNs) {
         return findFirstTimeNs(workflow, host, member) < Math.min(timeNs, TimeRange.INFINITY_NS);
+    }
+
+    /** As {@link #hasServedHost}, but only on connections that {@code host} had opened. */
+    public boolean hasAnsweredHost(NodeId member, PlannedWorkflow workflow, int host, long timeNs) {
+        return findFirstTimeNs(linksByWorkflow, workflow, host, member) < Math.min(timeNs, TimeRange.INFINITY_NS);
+    }
+
+    /** Returns whether {@code host} has at any time taken {@code workflow} to another member of the service of {@code member}. */
+    public boolean hasSiblingAnsweredHost(NodeId member, PlannedWorkflow workflow, int host) {
+        return members.stream()
+                .filter(other -> !other.equals(member) && Objects.equals(other.service(), member.service()))
+                .anyMatch(other -> hasAnsweredHost(other, workflow, host, TimeRange.INFINITY_NS));
+    }
+
+    /** Returns whether any member of the service of {@code member} has served any workflow. */
+    public boolean isInServingService(NodeId member) {
+        return servingServices.contains(member.service());
     }
 
     /** Returns whether another service had sent {@code workflow} to {@code member} by {@code timeNs}, on the services' clock. */
@@ -93,7 +118,14 @@ public final class ServingMembers {
 
     /** Returns when the link first carried the id of {@code workflow}, or infinity. */
     private long findFirstTimeNs(PlannedWorkflow workflow, int client, NodeId member) {
-        LongArrayList links = linksByWorkflow.get(workflow.index());
+        return Math.min(
+                findFirstTimeNs(linksByWorkflow, workflow, client, member),
+                findFirstTimeNs(pushesByWorkflow, workflow, client, member));
+    }
+
+    private long findFirstTimeNs(
+            Map<Integer, LongArrayList> listsByWorkflow, PlannedWorkflow workflow, int client, NodeId member) {
+        LongArrayList links = listsByWorkflow.get(workflow.index());
         long link = encodeLink(client, member);
         for (int index = 0; links != null && index < links.size(); index += 2) {
             if (links.getLong(index) == link) {

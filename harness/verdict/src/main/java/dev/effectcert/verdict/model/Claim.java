@@ -12,8 +12,9 @@ import java.util.List;
  * @param dueBoundNs as {@code dueNs}, but minus infinity if the engine may claim ahead
  * @param namedNs the first message from about {@code earliestNs} on that named the workflow, and so can have been the
  *     claim; the execution's start if its links show no ids
- * @param workflowLeaseNs if no other host sent the previous step, when the executor's links first carried the workflow's
- *     id; otherwise infinity
+ * @param submissionNs when the workflow was first submitted, or minus infinity
+ * @param workflowLeaseNs if no other host sent the previous step, when the executor can first have had the workflow or, in
+ *     a proof, when its links first carried the workflow's id; otherwise infinity
  * @param dependencyNs when the executor itself first sent a step on which this one depends, or minus infinity
  * @param heldMessages all that an experiment held of the executor; empty if the executor had run the step before, since
  *     they can be that execution's
@@ -25,6 +26,7 @@ record Claim(
         long dueNs,
         long dueBoundNs,
         long namedNs,
+        long submissionNs,
         long workflowLeaseNs,
         long dependencyNs,
         List<Fact> heldMessages,

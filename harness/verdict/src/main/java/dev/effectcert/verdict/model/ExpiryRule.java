@@ -34,7 +34,7 @@ record ExpiryRule(Rule rule, long timeoutNs) {
         Ownership owner = handover.owner();
         return Stream.concat(owner.streamHolds(), owner.streamFacts(Kind.SERVICE_OUTAGE, Kind.MEMBER_OUTAGE))
                 .filter(hold -> handover.continuesWorkflow() && hold.period().getLengthNs() >= timeoutNs)
-                .filter(hold -> owner.claim().workflowLeaseNs() < hold.getStartNs() + timeoutNs)
+                .filter(hold -> hadWorkflowLease(handover, hold))
                 .filter(hold -> hold.getStartNs() + timeoutNs <= handover.claimNs())
                 .filter(hold -> handover.deadlineNs() <= hold.getEndNs() + timeoutNs)
                 // An owner that waits for a signal or a timer has time to renew its lease, or to learn that it has
@@ -42,6 +42,15 @@ record ExpiryRule(Rule rule, long timeoutNs) {
                 .filter(hold -> owner.claim().dueBoundNs() <= hold.getEndNs())
                 .map(hold -> handover.createLoss(
                         getAgedType(), isCutOffInWait(owner, hold) ? hold.getEndNs() : handover.claimNs(), hold));
+    }
+
+    /** A proof needs a whole timeout of {@code hold} after the grant. A request that a partition holds has not been granted. */
+    private boolean hadWorkflowLease(Handover handover, Fact hold) {
+        long leaseNs = handover.owner().claim().workflowLeaseNs();
+        long lastGrantNs = hold.kind() == Kind.LINK_PARTITION
+                ? hold.getStartNs() + handover.timeouts().getRecordDelayNs()
+                : hold.getEndNs() - timeoutNs;
+        return leaseNs < hold.getStartNs() + timeoutNs && (!handover.needsProof() || leaseNs <= lastGrantNs);
     }
 
     /** A lease that covers the host or the workflow ages from the start of a hold, even before the claim, and ends once. */
@@ -66,7 +75,9 @@ record ExpiryRule(Rule rule, long timeoutNs) {
                         hold.getStartNs() - Tolerances.getRenewalIntervalNs(timeoutNs), hold.getStartNs())
                 .measureOverlapNs(Fact.mergePeriods(owner.streamStoreDelays()));
         long agedExpiryNs = Math.max(hold.getStartNs() + timeoutNs - postponementNs, ownClaimNs);
-        return agedExpiryNs < handover.claimNs() + timeoutNs
+        // A lease that ended before the workflow existed covered none of its steps.
+        boolean mayCoverStep = !handover.needsProof() || owner.claim().submissionNs() <= hold.getStartNs() + timeoutNs;
+        return mayCoverStep && agedExpiryNs < handover.claimNs() + timeoutNs
                 ? handover.createLoss(getAgedType(), agedExpiryNs, hold)
                 : handover.createLoss(Loss.Type.createRecurring(rule), handover.findExpiryNs(hold, timeoutNs), hold);
     }

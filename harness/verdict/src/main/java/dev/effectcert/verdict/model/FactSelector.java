@@ -43,7 +43,7 @@ final class FactSelector {
         this.premises = premises;
         timeouts = premises.timeouts();
         certainty = premises.certainty();
-        memberFilter = new MemberFactFilter(history, step, timeouts);
+        memberFilter = new MemberFactFilter(history, step, premises);
         anomalies = step.indexAckAnomalies();
         claims = new ArrayList<>(step.listHolds());
         claims.removeIf(hold -> hold.kind() == Kind.GATE_HOLD);
@@ -61,7 +61,7 @@ final class FactSelector {
         Consumer<Fact> selector = fact -> {
             if (fact.kind().hitsMembers()) {
                 memberFilter
-                        .selectFault(fact, executor, agent, startNs)
+                        .selectFault(fact, executor, agent, activity)
                         .ifPresent(fault -> addFact(fault, agent, window, selected));
             } else if (fact.sender() == null || executor.equals(fact.sender())) {
                 addFact(

@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.model;
 
+import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.topology.NodeId;
@@ -11,6 +12,8 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -18,37 +21,97 @@ import java.util.stream.Stream;
  * Says which faults of members touched an executor of {@code step}. The others count only through the waits and the failed
  * requests that they caused, which are noise.
  */
-record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts timeouts) {
-    /** Returns the part of {@code fault}, which hits members, that touched the execution of {@code executor} that began at {@code startNs}. */
-    Optional<Fact> selectFault(Fact fault, Sender executor, int agent, long startNs) {
+record MemberFactFilter(RunHistory history, StepRecords step, Premises premises) {
+    /** Returns the part of {@code fault}, which hits members, that touched the execution of {@code executor} with {@code activity}. */
+    Optional<Fact> selectFault(Fact fault, Sender executor, int agent, Activity activity) {
         NodeId member = history.processFacts().findMember(fault).orElse(null);
         if (member == null) {
             return Optional.of(fault).filter(hold -> !hasAdvancedDuring(hold));
         }
-        if (!hasServed(member, fault, executor, agent) || hasCompletedEarlyIn(fault)) {
+        if (hasCompletedEarlyIn(fault)) {
             return Optional.empty();
         }
         Fact untilFailover = endAtFailover(fault, member, executor, agent);
         // The lease of an execution that was under way can still end while its host changes the member.
-        boolean beganAfterFailover = convertLatestNs(untilFailover.getEndNs(), fault.agent(), agent) < startNs;
-        return Optional.of(fault.kind() == Kind.MEMBER_OUTAGE || beganAfterFailover ? untilFailover : fault);
-    }
+        boolean beganAfterFailover =
+                convertLatestNs(untilFailover.getEndNs(), fault.agent(), agent) < activity.startNs();
+        Fact effective = fault.kind() == Kind.MEMBER_OUTAGE || beganAfterFailover ? untilFailover : fault;
 
-    private boolean hasServed(NodeId member, Fact fault, Sender executor, int agent) {
         ServingMembers members = history.streams().getServingMembers();
         // A grant that a held member kept back reaches its host at the end of the hold.
-        long lastNs = timeouts.stallNs()
+        long lastNs = premises.timeouts().stallNs()
                 + (fault.kind() == Kind.MEMBER_HOLD
                         ? fault.getEndNs()
                         : fault.getStartNs() + fault.startUncertaintyNs());
+        long lastOnHostNs = convertLatestNs(lastNs, fault.agent(), agent);
         TimeRange periodOnHost = history.clocks().convertRange(fault.period(), fault.agent(), agent);
-        return members.hasServedHost(
-                        member, getWorkflow(), executor.host(), convertLatestNs(lastNs, fault.agent(), agent))
+        if (members.hasAnsweredHost(member, getWorkflow(), executor.host(), lastOnHostNs)
                 || members.hasServedService(member, getWorkflow(), lastNs)
                 || (members.mayServeUnseen(member)
                         && history.connectionFacts()
                                 .findFailedRequest(executor, member, periodOnHost)
-                                .isPresent());
+                                .isPresent())) {
+            return Optional.of(effective);
+        }
+        if (members.hasServedHost(member, getWorkflow(), executor.host(), lastOnHostNs)) {
+            return mayNeedCaller(member, fault, executor, periodOnHost, activity)
+                    ? Optional.of(effective)
+                    : selectPartAfterEffect(effective, agent, activity);
+        }
+        return selectCoordinationFault(effective, member, executor);
+    }
+
+    /**
+     * Returns whether a lease can depend on {@code member}, which has only called the executor. That shows in a request or a call
+     * that fails. But a held member need fail none, so the host must also be known to use another member. A fault from before the
+     * execution can have delayed the call itself.
+     */
+    private boolean mayNeedCaller(
+            NodeId member, Fact fault, Sender executor, TimeRange periodOnHost, Activity activity) {
+        return premises.model().losesClaimWithConnection()
+                || !activity.hasAttempts()
+                || periodOnHost.minNs()
+                        < activity.startNs() - premises.timeouts().stallNs()
+                || history.connectionFacts().hasUnansweredRequest(executor, periodOnHost)
+                || history.storeErrorFacts()
+                        .streamUnavailability(executor, periodOnHost, activity.startNs())
+                        .findAny()
+                        .isPresent()
+                || (fault.kind() == Kind.MEMBER_HOLD
+                        && !history.streams()
+                                .getServingMembers()
+                                .hasSiblingAnsweredHost(member, getWorkflow(), executor.host()));
+    }
+
+    /** The response to a call can carry the step's result, which a caller loses only if it is held then, or crashes later. */
+    private Optional<Fact> selectPartAfterEffect(Fact fault, int agent, Activity activity) {
+        long sentNs = activity.attemptTimesNs().getFirst();
+        long effectNs = premises.certainty()
+                .selectStartNs(history.clocks().convertRange(new TimeRange(sentNs, sentNs), agent, fault.agent()));
+        if (fault.kind() == Kind.MEMBER_HOLD) {
+            return Optional.of(fault.withEarliestStart(effectNs)).filter(_ -> effectNs <= fault.getEndNs());
+        }
+        // A crash is recorded before it is applied.
+        long crashNs = fault.getStartNs() + fault.startUncertaintyNs() + premises.getRecordDelayNs();
+        return Optional.of(fault).filter(_ -> effectNs <= crashNs);
+    }
+
+    /** A pushing server can keep its leadership in a service that sees no workflow, and lose it with no record on a host's link. */
+    private Optional<Fact> selectCoordinationFault(Fact fault, NodeId member, Sender executor) {
+        ServingMembers members = history.streams().getServingMembers();
+        if (!premises.hasServerAssignment() || members.isInServingService(member)) {
+            return Optional.empty();
+        }
+        List<NodeId> usedMembers = history.log().listEvents(MemberContacted.class).stream()
+                .map(Recorded::event)
+                .filter(contact -> Objects.equals(contact.member().service(), member.service()))
+                .filter(contact ->
+                        members.hasServedHost(contact.client(), getWorkflow(), executor.host(), TimeRange.INFINITY_NS)
+                                || members.hasServedService(contact.client(), getWorkflow(), TimeRange.INFINITY_NS))
+                .map(MemberContacted::member)
+                .toList();
+        return Optional.of(usedMembers.contains(member) ? fault : fault.withKind(Kind.COORDINATION_FAULT))
+                .filter(_ -> !usedMembers.isEmpty());
     }
 
     /** A fault excuses no step that the host claims once another member serves the workflow for it. */
@@ -80,7 +143,9 @@ record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts tim
 
     /** An isolated member that completed the workflow before any lease could end, and before the repeat, was still serving. */
     private boolean hasCompletedEarlyIn(Fact fault) {
-        TimeRange firstLease = new TimeRange(fault.getStartNs(), fault.getStartNs() + timeouts.takeoverNs())
+        TimeRange firstLease = new TimeRange(
+                        fault.getStartNs(),
+                        fault.getStartNs() + premises.timeouts().takeoverNs())
                 .intersectRange(fault.period());
         return fault.kind() == Kind.MEMBER_HOLD
                 && history.findCompletionOfStep(step.getStep())
@@ -97,8 +162,9 @@ record MemberFactFilter(RunHistory history, StepRecords step, EngineTimeouts tim
      * The end of the hold is recorded late, and an execution at its start may have been granted earlier.
      */
     private boolean hasAdvancedDuring(Fact hold) {
-        TimeRange untilRelease = new TimeRange(hold.getStartNs(), hold.getEndNs() - timeouts.stallNs());
-        TimeRange grants = hold.period().addMargin(-timeouts.stallNs());
+        TimeRange untilRelease = new TimeRange(
+                hold.getStartNs(), hold.getEndNs() - premises.timeouts().stallNs());
+        TimeRange grants = hold.period().addMargin(-premises.timeouts().stallNs());
         return streamStarts().anyMatch(start -> isInPeriod(start, grants, hold.agent()))
                 || Stream.<Recorded<?>>concat(
                                 step.getDependentStarts().stream(),

@@ -105,6 +105,14 @@ final class OwnershipBuilder {
         List<Fact> longPolls = new ArrayList<>(history.linkFacts().listLongPolls(executor, claimableNs, startNs));
         longPolls.addAll(peerHolds);
         selector.streamPushPeriods(executor, facts).forEach(longPolls::add);
+        long submissionNs = history.log()
+                .findSubmission(workflow)
+                .map(submission -> selectStartNs(submission, agent))
+                .orElse(-TimeRange.INFINITY_NS);
+        // A poll can be much older than the grant that its reply reports.
+        long workflowLeaseNs = premises.needsProof()
+                ? history.claimBounds().findArrivalNs(workflow, executor)
+                : Math.max(namedNs, submissionNs);
         Claim claim = new Claim(
                 earliestNs,
                 dueNs,
@@ -112,7 +120,8 @@ final class OwnershipBuilder {
                 namesWorkflows && namedNs <= startNs
                         ? claimOrder.findClaimMessageNs(executor, earliestNs, startNs)
                         : startNs,
-                hasSentEveryDependency(executor) ? namedNs : TimeRange.INFINITY_NS,
+                submissionNs,
+                hasSentEveryDependency(executor) ? workflowLeaseNs : TimeRange.INFINITY_NS,
                 dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,
                 hasRunBefore ? List.of() : heldMessages,
                 longPolls);
@@ -130,6 +139,11 @@ final class OwnershipBuilder {
                 startNs,
                 findGateOpeningNs(attempts, agent),
                 attemptTimesNs,
+                attempts.stream()
+                        .filter(attempt -> attempt.event().sender().equals(executor))
+                        .map(Recorded::timeNs)
+                        .sorted()
+                        .toList(),
                 !attemptTimesNs.isEmpty()
                         && history.streams().listSlowAckPeriods(executor.host()).stream()
                                 .anyMatch(period -> period.containsTime(attemptTimesNs.getLast())),
