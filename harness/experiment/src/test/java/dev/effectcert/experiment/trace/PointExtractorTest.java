@@ -106,7 +106,7 @@ class PointExtractorTest {
     void shouldSubtractIdleTraffic() {
         Trace trace = extractTrace(BASE, new Run().addExchange(1, "poll", Outcome.NONE));
 
-        assertThat(trace).isEqualTo(new Trace(BASE, List.of(), List.of(), false, false, List.of("poll")));
+        assertThat(trace).isEqualTo(new Trace(BASE, List.of(), List.of(), false, false, List.of("commit", "poll")));
     }
 
     @Test
