@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -137,6 +138,29 @@ final class DaemonLab implements AutoCloseable {
         agents.set(0, partition.startRelay(vertx, agents.getFirst()));
     }
 
+    /** Returns the addresses of relays to the witnesses, which refuse each connection unless {@code isOpen}. */
+    List<Address> relayWitnesses(BooleanSupplier isOpen) {
+        NetClient client = vertx.createNetClient();
+        return addresses.subList(0, 3).stream()
+                .map(witness -> vertx.createNetServer()
+                        .connectHandler(caller -> {
+                            if (!isOpen.getAsBoolean()) {
+                                caller.close();
+                                return;
+                            }
+                            caller.pause();
+                            client.connect(witness.port(), witness.host())
+                                    .onFailure(_ -> caller.close())
+                                    .onSuccess(callee -> {
+                                        callee.pipeTo(caller);
+                                        caller.pipeTo(callee);
+                                    });
+                        })
+                        .listen(0, witness.host()))
+                .map(relay -> Address.ofLoopback(VertxRuntime.awaitResult(relay).actualPort()))
+                .toList();
+    }
+
     /** Acquires the next epoch, and returns its execution of {@code registration}. */
     RunExecution takeOverRun(RunRegistration registration, Path outputDirectory, Consumer<RunProgress> listener) {
         return createExecution(
@@ -175,9 +199,13 @@ final class DaemonLab implements AutoCloseable {
 
     /** Ends the previous coordinator, as a crash would. */
     TaskCoordinator acquireCoordinator() {
+        return acquireCoordinator(OUTAGE_TIMEOUT);
+    }
+
+    TaskCoordinator acquireCoordinator(Duration outageTimeout) {
         closeCoordinator();
         coordinator = new TaskCoordinator(
-                acquireContext(),
+                acquireContext(outageTimeout),
                 // The agent with the most room is the first member of a main task.
                 (agent, offered) -> new AgentCapacity(
                         offered.slotCount(), offered.maxTaskCount(), agent.equals(agents.getFirst()) ? 2000 : 1000, 4));
@@ -202,8 +230,12 @@ final class DaemonLab implements AutoCloseable {
     }
 
     CoordinatorContext acquireContext() {
+        return acquireContext(OUTAGE_TIMEOUT);
+    }
+
+    private CoordinatorContext acquireContext(Duration outageTimeout) {
         long epoch = registry.acquireEpoch(registry.getLease(), "test").epoch();
-        return new CoordinatorContext(vertx, credentials, registry, epoch, OUTAGE_TIMEOUT, SigningKey.generate());
+        return new CoordinatorContext(vertx, credentials, registry, epoch, outageTimeout, SigningKey.generate());
     }
 
     /** The execution writes its results to the directory {@code out-RUN_ID}. */

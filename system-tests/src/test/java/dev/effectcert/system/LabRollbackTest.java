@@ -8,6 +8,7 @@ import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.Completion;
+import dev.effectcert.lab.api.NodeStatus;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
@@ -24,7 +25,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -145,7 +145,7 @@ class LabRollbackTest {
 
     /** The agent has seen a higher epoch and further tasks than the restored registry has. */
     @Test
-    void shouldReuseNoTaskNumberOfARunThatWasRunningAtTheTimeOfTheBackup() throws Exception {
+    void shouldNotPassARunThatWasRunningAtTheTimeOfTheBackup() throws Exception {
         try (LabFixture lab = new LabFixture(directory, "outageTimeout: 20s")) {
             lab.startNodes();
             String runId = lab.submitVariant("unmodified");
@@ -154,26 +154,69 @@ class LabRollbackTest {
             lab.replaceDisk(active);
             lab.replaceDisk(lab.awaitStage(runId, "scenarios"));
             lab.client.getLab();
-            Set<String> earlierTasks =
-                    Set.of(directory.resolve("agent-0/runs/" + runId).toFile().list());
+            List<String> earlierTasks =
+                    List.of(directory.resolve("agent-0/runs/" + runId).toFile().list());
 
             restoreShard(lab);
             for (String coordinator : LabFixture.COORDINATORS) {
                 lab.startNode(coordinator);
             }
-            RunStatus run = lab.awaitRun(runId);
+            RunStatus rerun = lab.awaitRun(runId);
 
-            assertThat(run.runId()).isEqualTo(runId);
-            assertThat(run.completion().outcome())
-                    .as(run.completion().summary())
-                    .isEqualTo(Outcome.PASS);
+            Completion completion = lab.client.getRun(runId).completion();
+            assertThat(completion.outcome()).as(completion.summary()).isEqualTo(Outcome.RUNNER_BLOCKED);
             assertThat(Bundle.open(lab.fetchVerifiedResults(runId).resolve("evidence"))
                             .listTasks())
-                    .filteredOn(task -> !task.listCompleteSeals().isEmpty())
-                    .extracting(task ->
-                            RunDescription.formatTaskDirectory(task.getRun().findTaskNumber()))
-                    .isNotEmpty()
-                    .doesNotContainAnyElementsOf(earlierTasks);
+                    .as("no task number is used twice")
+                    .filteredOn(task ->
+                            task.isExportedInFull() && !task.listCompleteSeals().isEmpty())
+                    .noneMatch(task -> earlierTasks.contains(
+                            RunDescription.formatTaskDirectory(task.getRun().findTaskNumber())));
+            assertThat(CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 1)
+                            .readStdout())
+                    .containsPattern(runId + " +red +evidence");
+            assertThat(rerun.completion().outcome())
+                    .as(rerun.completion().summary())
+                    .isEqualTo(Outcome.PASS);
+        }
+    }
+
+    /** Only the agent's disk shows the loss, and only the standby's has the records of the violation. */
+    @Test
+    void shouldFailARunWhoseViolationWasShownBeforeTheWholeLabWasRestored() throws Exception {
+        try (LabFixture lab = new LabFixture(directory)) {
+            lab.startNodes();
+            LabFixture.waitUntil(
+                    "both coordinators",
+                    () -> lab.client.getLab().nodes().stream().allMatch(NodeStatus::healthy));
+            String runId = lab.submitVariant(
+                    "read-then-write-claim", TestProfiles.readShortLoad() + "windows: {quietFloor: 30s}\n");
+            String active = lab.awaitStage(runId, "services");
+            backUpShard(lab);
+            LabFixture.waitUntil(
+                    "the violation", () -> lab.client.getRun(runId).progress().provisionalViolation() != null);
+
+            lab.killNode(LabFixture.AGENT);
+            restoreShard(lab);
+            ScratchDirectory.deleteIfExists(directory.resolve(active));
+            for (String name : List.of(LabFixture.AGENT, "coordinator-0", "coordinator-1")) {
+                lab.startNode(name);
+            }
+            lab.client.cancelRun(runId);
+
+            Completion completion = lab.awaitRun(runId).completion();
+            assertThat(completion.outcome()).as(completion.summary()).isEqualTo(Outcome.FAIL);
+            lab.fetchVerifiedResults(runId);
+            assertThat(CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 1)
+                            .readStdout())
+                    .containsPattern(runId + " +red +evidence +fail");
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml --accept-loss", 0);
+            CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 0);
+            for (String coordinator : LabFixture.COORDINATORS) {
+                LabFixture.waitUntil(
+                        "the deletion of the copy",
+                        () -> Files.notExists(directory.resolve(coordinator + "/violations/" + runId)));
+            }
         }
     }
 

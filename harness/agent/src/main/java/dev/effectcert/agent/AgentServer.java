@@ -85,7 +85,8 @@ public final class AgentServer implements AutoCloseable {
                 new JsonClient(vertx, credentials),
                 new TunnelServer(server),
                 new LoadServer(server),
-                capacity);
+                capacity,
+                new CommitLedger(dataDirectory));
         runner = new TaskRunner(new SecureRandom().nextLong(), this::measureCapacity, this::launchTask);
         addRoutes();
     }
@@ -114,6 +115,7 @@ public final class AgentServer implements AutoCloseable {
     public void close() {
         server.close();
         listRunIds().forEach(this::closeRun);
+        services.commits().close();
         services.client().close();
     }
 
@@ -154,7 +156,8 @@ public final class AgentServer implements AutoCloseable {
                 .map(order -> order.id().runId())
                 .distinct()
                 .toList();
-        return new SyncResult(reply, System.nanoTime(), missingRunIds);
+        return new SyncResult(
+                reply, System.nanoTime(), missingRunIds, services.commits().listChanges(call.commitCursor()));
     }
 
     private synchronized Position getPosition() {
@@ -200,6 +203,7 @@ public final class AgentServer implements AutoCloseable {
 
     private void releaseRun(String runId) {
         closeRun(runId);
+        services.commits().removeRun(runId);
         try {
             TaskDirectories.locateRun(dataDirectory, runId).deleteAll();
         } catch (IOException e) {

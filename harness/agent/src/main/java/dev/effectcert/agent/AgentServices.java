@@ -13,4 +13,5 @@ record AgentServices(
         JsonClient client,
         TunnelServer tunnels,
         LoadServer loads,
-        CellCapacity capacity) {}
+        CellCapacity capacity,
+        CommitLedger commits) {}

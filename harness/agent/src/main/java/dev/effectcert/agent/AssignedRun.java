@@ -69,6 +69,10 @@ final class AssignedRun implements AutoCloseable {
         return build;
     }
 
+    CommitLedger getCommitLedger() {
+        return agent.commits();
+    }
+
     Credentials getCredentials() {
         return agent.credentials();
     }

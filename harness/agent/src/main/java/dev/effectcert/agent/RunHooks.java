@@ -1,5 +1,6 @@
 package dev.effectcert.agent;
 
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.Sender;
@@ -11,14 +12,17 @@ import dev.effectcert.protocol.ClaimEntry;
 import dev.effectcert.protocol.ClaimResult;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes a gateway's requests to the breakpoints, the races and the workflow driver, on the gateway's event loops. */
 final class RunHooks implements GatewayHooks {
     private volatile @Nullable RunComponents components;
     private final Consumer<LimitExceeded> limitHandler;
+    private final ObjLongConsumer<StreamId> commitListener;
 
-    RunHooks(Consumer<LimitExceeded> limitHandler) {
+    RunHooks(Consumer<LimitExceeded> limitHandler, ObjLongConsumer<StreamId> commitListener) {
+        this.commitListener = commitListener;
         this.limitHandler = limitHandler;
     }
 
@@ -38,6 +42,11 @@ final class RunHooks implements GatewayHooks {
             getComponents().breakpoints().signalAnchor(Fault.Anchor.AFTER_ACK, attempt.step(), attempt.sender());
             getComponents().workflows().noteAck(attempt.step());
         }
+    }
+
+    @Override
+    public void onBatchesStored(StreamId stream, long batchCount) {
+        commitListener.accept(stream, batchCount);
     }
 
     @Override

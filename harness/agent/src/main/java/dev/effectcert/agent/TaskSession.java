@@ -2,6 +2,7 @@ package dev.effectcert.agent;
 
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.agent.api.task.Progress.Failure;
+import dev.effectcert.agent.api.task.StreamCommit;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskOrder;
 import dev.effectcert.agent.api.task.TaskStatus;
@@ -76,7 +77,9 @@ final class TaskSession implements AutoCloseable {
         RunAssignment assignment = run.getAssignment();
         Plan plan = run.getPlan();
         RunShare share = run.describeShare(order);
-        RunHooks hooks = new RunHooks(workspace::stopAtLimit);
+        RunHooks hooks = new RunHooks(
+                workspace::stopAtLimit,
+                (stream, batchCount) -> run.getCommitLedger().addCommit(new StreamCommit(id, stream, batchCount)));
         gateway = HttpGateway.start(
                 new GatewayConfig(
                         share.run(),

@@ -2,6 +2,7 @@ package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.TaskClient;
 import dev.effectcert.agent.api.TaskEndpoints;
+import dev.effectcert.agent.api.TaskEndpoints.CommitCursor;
 import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.SyncReply;
@@ -31,21 +32,33 @@ final class AgentConnection {
     private final Address address;
     private final TaskClient client;
     private final AgentEpoch epoch;
+    private final CommitTable commits;
     private final Function<String, Optional<RunPorts>> runs;
     private final Map<String, CompletableFuture<?>> assignments = new HashMap<>();
     private RunEvent.@Nullable ClockMarker previousSync;
     private volatile List<TaskStatus> statuses = List.of();
+    private volatile CommitCursor commitCursor = CommitCursor.START;
     private volatile long lastReplyNs = System.nanoTime();
 
-    AgentConnection(Address address, TaskClient client, AgentEpoch epoch, Function<String, Optional<RunPorts>> runs) {
+    AgentConnection(
+            Address address,
+            TaskClient client,
+            AgentEpoch epoch,
+            CommitTable commits,
+            Function<String, Optional<RunPorts>> runs) {
         this.address = address;
         this.client = client;
         this.epoch = epoch;
+        this.commits = commits;
         this.runs = runs;
     }
 
     List<TaskStatus> listStatuses() {
         return statuses;
+    }
+
+    boolean hasReplied() {
+        return !commitCursor.equals(CommitCursor.START);
     }
 
     Duration measureSilence() {
@@ -58,7 +71,8 @@ final class AgentConnection {
         long sentEpoch = epoch.getEpoch();
         TaskEndpoints.SyncResult result;
         try {
-            result = client.syncTasks(new SyncRequest(sentEpoch, request.sequence(), request.orders()), previousSync);
+            result = client.syncTasks(new TaskEndpoints.SyncCall(
+                    new SyncRequest(sentEpoch, request.sequence(), request.orders()), previousSync, commitCursor));
         } catch (HttpStatusException e) {
             if (e.getStatus() == HttpURLConnection.HTTP_CONFLICT) {
                 epoch.exceedEpoch(client.getPosition().epoch());
@@ -67,6 +81,8 @@ final class AgentConnection {
         }
         lastReplyNs = System.nanoTime();
         previousSync = new RunEvent.ClockMarker(sentEpoch, sentNs, result.agentNs(), lastReplyNs);
+        commits.addCommits(result.commitChanges().commits());
+        commitCursor = result.commitChanges().cursor();
         SyncReply reply = result.reply();
         assignments.keySet().retainAll(result.missingRunIds());
         List<TaskStatus> current = new ArrayList<>(reply.statuses());

@@ -58,6 +58,7 @@ public final class RunExecution implements AutoCloseable {
     private final Placement placement;
     private final WitnessClient witness;
     private final RunJudge judge;
+    private final WitnessWait witnessWait;
     private final ProgressReporter reporter;
     private final RunTasks tasks;
 
@@ -79,7 +80,10 @@ public final class RunExecution implements AutoCloseable {
         List<Address> witnesses =
                 placement.shards().stream().flatMap(List::stream).toList();
         witness = new WitnessClient(context.vertx(), context.credentials(), new WitnessTopology(witnesses));
-        judge = new RunJudge(witness, run, plan, outputDirectory, context.outageTimeout());
+        judge = new RunJudge(witness, run, plan, files, context.outageTimeout());
+        // No operator restarts the witnesses of a local run.
+        witnessWait = new WitnessWait(
+                context.outageTimeout().multipliedBy(files.isInLab() ? WitnessWait.OUTAGE_TIMEOUTS_PER_WAIT : 0));
         reporter = new ProgressReporter(plan, () -> new RunModel(run, plan, files.countCores()), listener);
         tasks = new RunTasks(coordinator, registration, plan, files, judge, reporter);
     }
@@ -122,6 +126,7 @@ public final class RunExecution implements AutoCloseable {
     /** Returns the evidence of the published verdict. */
     private Bundle publishVerdict() throws IOException, InterruptedException {
         boolean isResumed = tasks.hasStarted();
+        judge.restoreViolation();
         if (!tasks.hasEnded()) {
             runTasks();
         }
@@ -156,7 +161,7 @@ public final class RunExecution implements AutoCloseable {
         String scheduleDigest = plan.computeScheduleDigest();
         Function<String, RunAssignment> assignments = buildDirectory -> new RunAssignment(
                 run, scheduleDigest, buildDirectory, placement.tokenKey(), placement.shards(), context.outageTimeout());
-        try (TaskCalls calls = new TaskCalls(coordinator, run, files, judge, assignments)) {
+        try (TaskCalls calls = new TaskCalls(coordinator, run, files, judge, witnessWait, assignments)) {
             tasks.runTasks(calls);
         }
     }
@@ -216,12 +221,19 @@ public final class RunExecution implements AutoCloseable {
         return saved.isPresent() ? saved.get() : exportEvidence();
     }
 
-    private Bundle exportEvidence() throws IOException {
+    /** A verdict never changes, so it waits for a shard that is only unreachable. */
+    private Bundle exportEvidence() throws IOException, InterruptedException {
         List<TaskRecord> judgedTasks = coordinator.getStore().listTasks(run.runId());
-        return judgedTasks.isEmpty() && files.predatesUpgrade()
-                ? new EarlierEvidence(context, witness, run, plan)
-                        .exportEvidence(outputDirectory.resolve(EVIDENCE_DIRECTORY))
-                : judge.exportEvidence(judgedTasks);
+        if (judgedTasks.isEmpty() && files.predatesUpgrade()) {
+            return new EarlierEvidence(context, witness, run, plan)
+                    .exportEvidence(outputDirectory.resolve(EVIDENCE_DIRECTORY));
+        }
+        Optional<Bundle> evidence = witnessWait.repeatCall(() -> judge.exportEvidence(judgedTasks), cause -> {
+            LOG.warn("Cannot export the evidence of run {}: {}", run.runId(), cause);
+            files.recordProblem(Optional.of(cause));
+        });
+        files.recordProblem(Optional.empty());
+        return evidence.isPresent() ? evidence.get() : judge.exportAvailableEvidence(judgedTasks);
     }
 
     /**

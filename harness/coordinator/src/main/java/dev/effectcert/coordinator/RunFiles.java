@@ -54,6 +54,14 @@ public interface RunFiles {
     /** Called repeatedly with what delays the run's tasks, if anything does. */
     default void recordProblem(Optional<String> problem) {}
 
+    /** Keeps {@code violation}, and its task's streams in the output directory, where no loss of a shard reaches them. */
+    default void saveViolation(TaskViolation violation) throws IOException {}
+
+    /** Returns what an earlier execution has passed to {@link #saveViolation}, and puts those streams into the output directory. */
+    default Optional<TaskViolation> restoreViolation() throws IOException {
+        return Optional.empty();
+    }
+
     /** Called before publication, because a second export of incomplete evidence may differ from the judged one. */
     void saveEvidence(Bundle evidence) throws IOException, InterruptedException;
 

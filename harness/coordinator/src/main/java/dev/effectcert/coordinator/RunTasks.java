@@ -6,14 +6,17 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.registry.RunRegistration;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Submits a registered run to the scheduler, and follows it until no task is left. Confined to the run's thread, except for the requests. */
 final class RunTasks {
     private static final String CANCELLATION = "the run was cancelled";
 
     private static final String UPGRADE = "the lab was upgraded during the run";
+    private static final String FORGOTTEN_TASKS = "the lab was restored from older disks, which lack tasks of the run";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     // A report counts all items, so a run with hundreds of tasks gets one only every few polls.
@@ -132,9 +135,19 @@ final class RunTasks {
                         registration, plan, files, coordinator.getContext().outageTimeout());
     }
 
+    /** A task is stored before it begins, so only a restore of the registry leaves commits of one that it lacks. */
+    private boolean hasForgottenTask() {
+        Set<Integer> numbers = new HashSet<>(coordinator.getCommits().listTaskNumbers(runId));
+        store.listTasks(runId).forEach(task -> numbers.remove(task.id().number()));
+        return !numbers.isEmpty();
+    }
+
     private void steerRun(ScheduledRun run, IdleTimer idleTimer, Optional<String> witnessProblem) {
         if (!run.isAborted() && isCancelled()) {
             coordinator.updateRun(runId, current -> current.withAbort(CANCELLATION));
+        } else if (!run.isAborted() && hasForgottenTask()) {
+            // It may have shown a violation.
+            coordinator.updateRun(runId, current -> current.withAbort(FORGOTTEN_TASKS));
         } else if (!run.skipsWork() && (isSkipRequested || judge.hasEngineFailed())) {
             coordinator.updateRun(runId, ScheduledRun::withSkippedWork);
         } else if (!files.isInLab()) {

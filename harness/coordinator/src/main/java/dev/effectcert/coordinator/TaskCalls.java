@@ -2,6 +2,7 @@ package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.RunAssignment;
 import dev.effectcert.coordinator.task.ScheduledRun;
+import dev.effectcert.coordinator.task.TaskLoop;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.coordinator.task.WorkResult;
 import dev.effectcert.evidence.RunDescription;
@@ -38,6 +39,7 @@ final class TaskCalls implements RunPorts, AutoCloseable {
     private final RunDescription run;
     private final RunFiles files;
     private final RunJudge judge;
+    private final WitnessWait witnessWait;
     private final Function<String, RunAssignment> assignments;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private volatile @Nullable String problem;
@@ -48,17 +50,19 @@ final class TaskCalls implements RunPorts, AutoCloseable {
             RunDescription run,
             RunFiles files,
             RunJudge judge,
+            WitnessWait witnessWait,
             Function<String, RunAssignment> assignments) {
         this.coordinator = coordinator;
         this.run = run;
         this.files = files;
         this.judge = judge;
+        this.witnessWait = witnessWait;
         this.assignments = assignments;
     }
 
     /** Returns why the last fence or export has failed, if it has. */
     Optional<String> findProblem() {
-        return Optional.ofNullable(problem);
+        return witnessWait.findProblem().or(() -> Optional.ofNullable(problem));
     }
 
     @Override
@@ -85,7 +89,16 @@ final class TaskCalls implements RunPorts, AutoCloseable {
 
     @Override
     public CompletableFuture<List<StreamSeal>> fenceStreams(TaskRecord task) {
-        return startCall(() -> callWitness(() -> judge.fenceStreams(task), List.of()));
+        return startCall(() -> {
+            // The agents of a local run end with their coordinator.
+            while (files.isInLab() && !coordinator.hasCommitsOf(task)) {
+                Thread.sleep(TaskLoop.STEP_INTERVAL);
+            }
+            return callWitness(
+                    () -> judge.fenceStreams(
+                            task, () -> coordinator.getCommits().getBatchCounts(task.id())),
+                    List.of());
+        });
     }
 
     @Override
@@ -132,16 +145,21 @@ final class TaskCalls implements RunPorts, AutoCloseable {
         }
     }
 
-    /** A lab waits for its witness until the run is aborted. The verdict then reports the streams that it lacks. */
-    private <T> T callWitness(Callable<T> call, T resultWithoutWitness) throws Exception {
+    /** An aborted run waits for its witness too, since the streams may prove a violation. The verdict reports any that it lacks. */
+    private <T> T callWitness(WitnessWait.WitnessCall<T> call, T resultWithoutWitness) throws Exception {
         try {
-            T result = call.call();
+            Optional<T> result = witnessWait.repeatCall(
+                    call, cause -> LOG.warn("Cannot close a task of run {}: {}", run.runId(), cause));
+            if (result.isEmpty()) {
+                String cause = witnessWait.findProblem().orElse("the witness did not supply a task's streams");
+                coordinator.updateRun(run.runId(), scheduled -> scheduled.withAbort(cause));
+            }
             problem = null;
-            return result;
+            return result.orElse(resultWithoutWitness);
         } catch (IOException e) {
             LOG.warn("Cannot close a task of run {}: {}", run.runId(), e.toString());
-            String cause = "the witness did not supply a task's streams: " + e.getMessage();
-            if (isAborted() || !files.isInLab()) {
+            String cause = "the coordinator cannot copy a task's streams: " + e.getMessage();
+            if (!files.isInLab()) {
                 coordinator.updateRun(run.runId(), scheduled -> scheduled.withAbort(cause));
                 return resultWithoutWitness;
             }

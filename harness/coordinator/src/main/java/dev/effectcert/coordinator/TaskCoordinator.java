@@ -51,6 +51,7 @@ public final class TaskCoordinator implements AutoCloseable {
     private final TaskStore store;
     private final AgentEpoch agentEpoch;
     private final TaskLoop loop;
+    private final CommitTable commits = new CommitTable();
     private final Map<String, AgentConnection> connections = new ConcurrentHashMap<>();
     private final Map<String, RunPorts> runs = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -108,6 +109,7 @@ public final class TaskCoordinator implements AutoCloseable {
             throw translateFailure(Objects.requireNonNull(e.getCause()));
         }
         store.deleteRun(runId);
+        commits.removeRun(runId);
     }
 
     @Override
@@ -158,6 +160,18 @@ public final class TaskCoordinator implements AutoCloseable {
                 .toList();
     }
 
+    CommitTable getCommits() {
+        return commits;
+    }
+
+    /** Returns whether each member has reported its commits to this epoch, or has been silent for a whole lease. */
+    boolean hasCommitsOf(TaskRecord task) {
+        return task.members().stream()
+                .map(member -> getConnection(member.agent()))
+                .allMatch(connection ->
+                        connection.hasReplied() || connection.measureSilence().compareTo(context.outageTimeout()) > 0);
+    }
+
     /** Returns whether an agent that has replied within its lease has a task of any run. */
     boolean hasBusyAgent() {
         return connections.values().stream()
@@ -177,7 +191,7 @@ public final class TaskCoordinator implements AutoCloseable {
     private AgentConnection getConnection(String agent) {
         return connections.computeIfAbsent(agent, _ -> {
             Address address = Address.parse(agent);
-            return new AgentConnection(address, createClient(address), agentEpoch, this::findRun);
+            return new AgentConnection(address, createClient(address), agentEpoch, commits, this::findRun);
         });
     }
 

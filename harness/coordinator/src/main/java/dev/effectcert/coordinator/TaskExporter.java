@@ -3,6 +3,7 @@ package dev.effectcert.coordinator;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
@@ -12,14 +13,17 @@ import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.provisional.ProvisionalJudge;
 import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.witness.WitnessClient;
+import dev.effectcert.witness.reader.ShardUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,15 +74,38 @@ final class TaskExporter {
         provisionalJudge = null;
     }
 
-    /** Blocks. A further call completes an export that the witness could not supply in full. */
-    synchronized Bundle exportSealed(List<StreamSeal> seals, Duration timeout) throws IOException {
+    /** Continues the files that an earlier execution has saved. */
+    synchronized void adoptFiles() throws IOException {
+        writer.adoptFiles();
+    }
+
+    /**
+     * Ends the prefetches, and extends {@code recovered} to cover all that they have copied and all that was acknowledged. Blocks.
+     *
+     * @param committedCounts the batches of each stream that its writer knows to have been acknowledged
+     */
+    synchronized List<StreamSeal> completeSeals(List<StreamSeal> recovered, Map<StreamId, Long> committedCounts) {
         isFenced = true;
-        releasedTraits = getCellTraits();
-        // The judge needs its heap.
-        disableProvisionalJudge();
-        Bundle export = completeExport != null ? completeExport : witness.exportSealed(writer, seals, timeout);
-        completeExport = export.isExportedInFull() ? export : null;
-        return export;
+        return recovered.stream()
+                .map(seal -> completeSeal(
+                        seal,
+                        writer.findWrittenEnd(seal.stream()).orElse(seal),
+                        committedCounts.getOrDefault(seal.stream(), 0L)))
+                .toList();
+    }
+
+    /**
+     * Blocks. A further call completes an export that the witness could not supply in full.
+     *
+     * @throws ShardUnavailableException if a batch is unreachable for {@code timeout}, but not known to be lost
+     */
+    synchronized Bundle exportSealed(List<StreamSeal> seals, Duration timeout) throws IOException {
+        return exportOnce(() -> witness.exportSealed(writer, seals, timeout));
+    }
+
+    /** Like {@link #exportSealed}, but leaves out what is unreachable. */
+    synchronized Bundle exportAvailable(List<StreamSeal> seals) throws IOException {
+        return exportOnce(() -> witness.exportAvailable(writer, seals));
     }
 
     /** Copies the new records, and returns a violation among all so far. Blocks. */
@@ -108,6 +135,24 @@ final class TaskExporter {
             LOG.debug("Prefetching the evidence of {} failed", getRun().runId(), e);
         }
         return Optional.empty();
+    }
+
+    /** A finding may rest on a copied batch that was never acknowledged, so the seal covers that too. */
+    private static StreamSeal completeSeal(StreamSeal recovered, StreamSeal copied, long committedCount) {
+        if (recovered.batchCount() >= committedCount) {
+            return copied.batchCount() > recovered.batchCount() ? copied : recovered;
+        }
+        return StreamSeal.createDamaged(recovered.stream(), Math.max(committedCount, copied.batchCount()));
+    }
+
+    private Bundle exportOnce(IOSupplier<Bundle> exporter) throws IOException {
+        isFenced = true;
+        releasedTraits = getCellTraits();
+        // The judge needs its heap.
+        disableProvisionalJudge();
+        Bundle export = completeExport != null ? completeExport : exporter.get();
+        completeExport = export.isExportedInFull() ? export : null;
+        return export;
     }
 
     /** A judgment makes the JVM load and compile the judge, unless an earlier one was as large. */

@@ -5,4 +5,11 @@ package dev.effectcert.evidence;
  *
  * @param closedByWriter false if the stream was fenced and recovered without its close record: an observation gap
  */
-public record StreamSeal(StreamId stream, long batchCount, String chainHash, boolean closedByWriter) {}
+public record StreamSeal(StreamId stream, long batchCount, String chainHash, boolean closedByWriter) {
+    private static final String LOST_HASH = "lost";
+
+    /** Returns the seal of a stream whose shard has lost some of the first {@code batchCount} batches. No export matches it. */
+    public static StreamSeal createDamaged(StreamId stream, long batchCount) {
+        return new StreamSeal(stream, batchCount, LOST_HASH, false);
+    }
+}

@@ -1,5 +1,6 @@
 package dev.effectcert.gateway;
 
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
@@ -26,6 +27,9 @@ public interface GatewayHooks {
 
     /** Called after the ack was written to an open connection. */
     default void onAttemptAcked(Attempt attempt) {}
+
+    /** Called on a lane's event loop once a majority has stored the first {@code batchCount} batches of {@code stream}. */
+    default void onBatchesStored(StreamId stream, long batchCount) {}
 
     /** Called at most once, when the hosts exceed the {@link TrafficLimits}. The hook records it and stops them. */
     default void onLimitExceeded(LimitExceeded event) {}

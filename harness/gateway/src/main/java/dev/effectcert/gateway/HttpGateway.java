@@ -13,6 +13,7 @@ import dev.effectcert.transport.VertxRuntime;
 import dev.effectcert.witness.WitnessClient;
 import dev.effectcert.witness.WitnessTopology;
 import dev.effectcert.witness.writer.EvidenceWriter;
+import dev.effectcert.witness.writer.QuorumWriter;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.ContextInternal;
@@ -126,8 +127,12 @@ public final class HttpGateway implements Gateway {
         return new HttpGateway(
                 config,
                 hooks,
-                (context, lane) -> new WitnessClient(context.owner(), config.credentials(), topology)
-                        .openWriter(context, config.run(), config.agent(), lane),
+                (context, lane) -> {
+                    QuorumWriter writer = new WitnessClient(context.owner(), config.credentials(), topology)
+                            .openWriter(context, config.run(), config.agent(), lane);
+                    writer.setCommitListener(hooks::onBatchesStored);
+                    return writer;
+                },
                 sharedVertx);
     }
 

@@ -8,11 +8,11 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.witness.reader.ShardClient;
+import dev.effectcert.witness.reader.ShardUnavailableException;
 import dev.effectcert.witness.reader.StreamInspector;
 import dev.effectcert.witness.rpc.RemoteReplica;
 import dev.effectcert.witness.rpc.StreamKey;
 import dev.effectcert.witness.rpc.VertxScheduler;
-import dev.effectcert.witness.writer.EvidenceWriter;
 import dev.effectcert.witness.writer.QuorumWriter;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
@@ -22,7 +22,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -49,7 +51,7 @@ public final class WitnessClient {
     }
 
     /** Opens the only writer that the lane may ever have, confined to the event loop of {@code context}. */
-    public EvidenceWriter openWriter(Context context, RunDescription run, int agent, int lane) {
+    public QuorumWriter openWriter(Context context, RunDescription run, int agent, int lane) {
         checkShardCount(run);
         Connections connections = new Connections(context);
         QuorumWriter.Identity identity = new QuorumWriter.Identity(run.runId(), agent, lane, RANDOM.nextLong() | 1);
@@ -65,7 +67,7 @@ public final class WitnessClient {
     /**
      * Fences a stream whose writer is presumed dead, and returns its seal. Blocks.
      *
-     * @throws IOException if the shard has no caught-up majority for {@code timeout}
+     * @throws ShardUnavailableException if the shard has no caught-up majority for {@code timeout}
      */
     public StreamSeal recoverStream(String runId, StreamId stream, Duration timeout) throws IOException {
         try (Connections connections = borrowConnections()) {
@@ -74,8 +76,10 @@ public final class WitnessClient {
     }
 
     /**
-     * Copies the streams of a sealed run, without its schedule, into {@code evidenceDirectory}. Blocks. A stream without a seal, or with a batch that no
-     * replica supplies for {@code timeout}, is exported as far as possible, and the bundle reports it as defective.
+     * Copies the streams of a sealed run, without its schedule, into {@code evidenceDirectory}. Blocks. A stream without a seal, or with a batch that
+     * all its replicas lack, is exported as far as possible, and the bundle reports it as defective.
+     *
+     * @throws ShardUnavailableException if a replica that may hold a missing batch does not supply it for {@code timeout}
      */
     public Bundle exportBundle(RunDescription run, List<StreamSeal> seals, Path evidenceDirectory, Duration timeout)
             throws IOException {
@@ -84,8 +88,22 @@ public final class WitnessClient {
 
     /** Like {@link #exportBundle}, but copies only what {@code writer} has not written yet. */
     public Bundle exportSealed(BundleWriter writer, List<StreamSeal> seals, Duration timeout) throws IOException {
+        Queue<StreamId> unavailableStreams = new ConcurrentLinkedQueue<>();
         try (Connections connections = borrowConnections()) {
-            return writer.writeSealed(seals, createSupplier(connections, writer.getRun(), timeout));
+            Bundle bundle = writer.writeSealed(
+                    seals, createSupplier(connections, writer.getRun(), timeout, unavailableStreams::add));
+            if (!unavailableStreams.isEmpty()) {
+                throw new ShardUnavailableException("cannot read stream %s of %s within %d ms"
+                        .formatted(unavailableStreams.peek(), writer.getRun().runId(), timeout.toMillis()));
+            }
+            return bundle;
+        }
+    }
+
+    /** Like {@link #exportSealed}, but waits for no replica. The bundle reports a stream that is unavailable as defective. */
+    public Bundle exportAvailable(BundleWriter writer, List<StreamSeal> seals) throws IOException {
+        try (Connections connections = borrowConnections()) {
+            return writer.writeSealed(seals, createSupplier(connections, writer.getRun(), Duration.ZERO, _ -> {}));
         }
     }
 
@@ -93,7 +111,7 @@ public final class WitnessClient {
     public Bundle exportUnsealed(BundleWriter writer, Consumer<EvidenceRecord> listener) throws IOException {
         try (Connections connections = borrowConnections()) {
             // No retries: a later export fetches whatever is unavailable now.
-            BundleWriter.StreamSupplier supplier = createSupplier(connections, writer.getRun(), Duration.ZERO);
+            BundleWriter.StreamSupplier supplier = createSupplier(connections, writer.getRun(), Duration.ZERO, _ -> {});
             return writer.writeUnsealed((chain, batchCount, sink) -> supplier.extendStream(chain, batchCount, batch -> {
                 sink.acceptBatch(batch);
                 batch.decodeRecords(listener);
@@ -101,11 +119,15 @@ public final class WitnessClient {
         }
     }
 
-    private BundleWriter.StreamSupplier createSupplier(Connections connections, RunDescription run, Duration timeout) {
+    private BundleWriter.StreamSupplier createSupplier(
+            Connections connections, RunDescription run, Duration timeout, Consumer<StreamId> onTimeout) {
         checkShardCount(run);
-        return (chain, batchCount, sink) -> connections
-                .createClient(chain.getStream().shard(), timeout)
-                .extendStream(run.runId(), chain, batchCount, sink);
+        return (chain, batchCount, sink) -> {
+            ShardClient shard = connections.createClient(chain.getStream().shard(), timeout);
+            if (!shard.extendStream(run.runId(), chain, batchCount, sink)) {
+                onTimeout.accept(chain.getStream());
+            }
+        };
     }
 
     /** Opens connections that all calls of the result share. */

@@ -10,10 +10,13 @@ import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.evidence.event.RecordId;
+import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.transport.Credentials;
+import dev.effectcert.witness.reader.ShardUnavailableException;
 import dev.effectcert.witness.rpc.VertxScheduler;
 import dev.effectcert.witness.writer.EvidenceWriter;
+import dev.effectcert.witness.writer.QuorumWriter;
 import io.vertx.core.Context;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +52,7 @@ class WitnessSocketTest {
     private LoopbackShard shard;
     private WitnessClient client;
     private VertxScheduler eventLoop;
-    private EvidenceWriter writer;
+    private QuorumWriter writer;
 
     @BeforeEach
     void startShard() throws IOException {
@@ -147,6 +151,33 @@ class WitnessSocketTest {
         assertThat(durable.getCount()).isEqualTo(1);
         assertThatThrownBy(() -> client.recoverStream(RUN.runId(), STREAM, Duration.ZERO))
                 .hasMessageContaining("on a majority");
+    }
+
+    @Test
+    void shouldNotReportAnUnreachableStreamAsLost() throws Exception {
+        appendRecords(10).await();
+        List<StreamSeal> seals = sealWriter();
+        IntStream.range(0, 3).forEach(shard::stopNode);
+        shard.startNode(0, "replacement");
+
+        assertThatThrownBy(() -> client.exportBundle(RUN, seals, directory.resolve("evidence"), Duration.ofMillis(200)))
+                .isInstanceOf(ShardUnavailableException.class);
+
+        shard.startNode(1, "node1");
+        shard.startNode(2, "node2");
+        assertThat(exportRecords(seals)).isEmpty();
+    }
+
+    @Test
+    void shouldReportEachCommitBeforeItsRecordsAreAcknowledged() throws Exception {
+        AtomicLong committedCount = new AtomicLong();
+        eventLoop.execute(() -> writer.setCommitListener((_, batchCount) -> committedCount.set(batchCount)));
+        CompletableFuture<Long> countAtAck = new CompletableFuture<>();
+        var record = new EvidenceRecord(new RecordId(0, 0), 0, new RunEvent.Sealed());
+        eventLoop.execute(() -> writer.append(record, () -> countAtAck.complete(committedCount.get())));
+
+        assertThat(countAtAck.get())
+                .isEqualTo(client.recoverStream(RUN.runId(), STREAM, TIMEOUT).batchCount());
     }
 
     @Test

@@ -27,8 +27,11 @@ public record TaskClient(JsonClient client, Address address) {
 
     /** The agent answers 409 if a later request has overtaken {@code request}. */
     public SyncResult syncTasks(SyncRequest request, @Nullable ClockMarker previousSync) {
-        return client.callEndpoint(
-                address, TaskEndpoints.SYNC_TASKS, new SyncCall(request, previousSync), SYNC_TIMEOUT);
+        return syncTasks(new SyncCall(request, previousSync, TaskEndpoints.CommitCursor.START));
+    }
+
+    public SyncResult syncTasks(SyncCall call) {
+        return client.callEndpoint(address, TaskEndpoints.SYNC_TASKS, call, SYNC_TIMEOUT);
     }
 
     public Position getPosition() {

@@ -1,5 +1,6 @@
 package dev.effectcert.agent.api;
 
+import dev.effectcert.agent.api.task.StreamCommit;
 import dev.effectcert.agent.api.task.SyncReply;
 import dev.effectcert.agent.api.task.SyncRequest;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
@@ -27,10 +28,18 @@ public final class TaskEndpoints {
     private TaskEndpoints() {}
 
     /** {@code previousSync} holds the send time, {@link SyncResult#agentNs} and the receive time of an earlier call. */
-    public record SyncCall(SyncRequest request, @Nullable ClockMarker previousSync) {}
+    public record SyncCall(SyncRequest request, @Nullable ClockMarker previousSync, CommitCursor commitCursor) {}
+
+    /** A position in the commits that one process of the agent has listed. */
+    public record CommitCursor(long instanceId, long version) {
+        public static final CommitCursor START = new CommitCursor(0, 0);
+    }
+
+    /** The latest commit of each stream that has changed between the caller's cursor and {@code cursor}. */
+    public record CommitChanges(List<StreamCommit> commits, CommitCursor cursor) {}
 
     /** The tasks of {@code missingRunIds} have no status, and start once their run is assigned. */
-    public record SyncResult(SyncReply reply, long agentNs, List<String> missingRunIds) {}
+    public record SyncResult(SyncReply reply, long agentNs, List<String> missingRunIds, CommitChanges commitChanges) {}
 
     /** The last request that the agent has applied, or zeros. */
     public record Position(long epoch, long sequence) {}

@@ -177,6 +177,11 @@ public final class Bundle implements EvidenceSource {
                         .isPresent());
     }
 
+    /** Returns whether a stream of any task lacks a part of what its seal covers. Reads no stream. */
+    public boolean lacksSealedBatches() {
+        return listTasks().stream().anyMatch(task -> !task.index.exported().containsAll(task.index.seals()));
+    }
+
     BundleIndex.TaskEntry describeTask() {
         RunDescription.Task task = Objects.requireNonNull(run.task());
         return new BundleIndex.TaskEntry(

@@ -6,23 +6,31 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
+import dev.effectcert.evidence.stream.Batch;
 import dev.effectcert.evidence.stream.BatchSink;
+import dev.effectcert.evidence.stream.CorruptStreamException;
 import dev.effectcert.evidence.stream.HashChain;
 import dev.effectcert.evidence.stream.RecordCodec;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Sha256;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -116,6 +124,24 @@ public final class BundleWriter {
         return run;
     }
 
+    /** Continues the stream files that another writer has left, each from the end of its intact batches. */
+    public void adoptFiles() throws IOException {
+        for (StreamId stream : run.listStreams()) {
+            Path file = directory.resolve(BundleIndex.getFileName(stream));
+            HashChain chain = new HashChain(run.runId(), stream);
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                verifyPrefix(new BufferedInputStream(Channels.newInputStream(channel)), chain);
+                channel.truncate(chain.getEndOffset());
+            }
+            writtenChains.put(stream, chain);
+        }
+    }
+
+    /** Returns where the file of {@code stream} ends, if it has been written. */
+    public Optional<StreamSeal> findWrittenEnd(StreamId stream) {
+        return Optional.ofNullable(writtenChains.get(stream)).map(HashChain::toSeal);
+    }
+
     /** Writes what the streams hold so far, and no index. The result reports every stream as having no seal. */
     public Bundle writeUnsealed(StreamSupplier supplier) throws IOException {
         return new Bundle(
@@ -150,6 +176,18 @@ public final class BundleWriter {
     /** Writes a bundle without a witness, and seals each stream where {@code supplier} ends it. */
     public Bundle writeGenerated(StreamSupplier supplier) throws IOException {
         return writeSealed(writeStreams(supplier, _ -> ALL_BATCHES), supplier);
+    }
+
+    private static void verifyPrefix(InputStream input, HashChain chain) throws IOException {
+        try {
+            for (Batch batch = Batch.readBatch(input, 0);
+                    batch != null;
+                    batch = Batch.readBatch(input, chain.getEndOffset())) {
+                chain.verifyBatch(batch);
+            }
+        } catch (CorruptStreamException _) {
+            // The witness may still supply the rest.
+        }
     }
 
     private BundleIndex createIndex(

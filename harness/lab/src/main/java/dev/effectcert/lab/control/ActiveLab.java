@@ -17,6 +17,7 @@ import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StorageQuota;
 import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.lab.store.BundleStore;
+import dev.effectcert.lab.store.ViolationStore;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.supervisor.Machine;
 import dev.effectcert.transport.HttpStatusException;
@@ -66,6 +67,7 @@ public final class ActiveLab implements AutoCloseable {
         recordPublications(store, setup.registry());
         AgentHealth agentHealth = new AgentHealth();
         TaskCoordinator tasks = new TaskCoordinator(context, agentHealth::limitCapacity);
+        NodeMonitor nodes = new NodeMonitor(setup.config(), tasks, store, agentHealth);
         lab = new LabContext(
                 setup.config(),
                 setup.harnessVersion(),
@@ -77,7 +79,14 @@ public final class ActiveLab implements AutoCloseable {
                 new StorageQuota(store, builds, limits.getStorageBytesPerTeam()),
                 setup.archives(),
                 new BundleStore(setup.archives(), witness, limits.outageTimeout(), setup.scratchDirectory()),
-                new NodeMonitor(setup.config(), tasks, store, agentHealth),
+                new ViolationStore(
+                        setup.vertx(),
+                        setup.credentials(),
+                        () -> LabConfig.listAddresses(setup.config().coordinators()).stream()
+                                .filter(nodes::mayRespond)
+                                .toList(),
+                        setup.scratchDirectory()),
+                nodes,
                 new RollbackDetector(
                         new JsonClient(setup.vertx(), setup.credentials()),
                         setup.config().listReceiptHolders(),
@@ -203,6 +212,7 @@ public final class ActiveLab implements AutoCloseable {
         lab.nodes().close();
         lab.tasks().close();
         lab.rollbacks().close();
+        lab.violations().close();
     }
 
     private void requireEvidenceCheck() {
@@ -231,6 +241,11 @@ public final class ActiveLab implements AutoCloseable {
                 archives.expireBuilds();
             }
             archives.maintainArchives();
+            lab.violations()
+                    .deleteViolations(runId -> lab.store()
+                            .findRun(runId)
+                            .filter(run -> run.getState().isFinal())
+                            .isPresent());
         }
     }
 

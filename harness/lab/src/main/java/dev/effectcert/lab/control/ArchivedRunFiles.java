@@ -3,6 +3,7 @@ package dev.effectcert.lab.control;
 import dev.effectcert.coordinator.RunExecution;
 import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunResult;
+import dev.effectcert.coordinator.TaskViolation;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.agent.RunDirectories;
@@ -148,6 +149,16 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
     }
 
     @Override
+    public void saveViolation(TaskViolation violation) throws IOException {
+        lab.violations().storeViolation(spec.runId(), violation, evidenceDirectory);
+    }
+
+    @Override
+    public Optional<TaskViolation> restoreViolation() throws IOException {
+        return lab.violations().restoreViolation(spec.runId(), evidenceDirectory);
+    }
+
+    @Override
     public void saveEvidence(Bundle evidence) throws IOException, InterruptedException {
         if (lab.store().getRun(spec.runId()).getState() != RunState.RUNNING) {
             // Only a new epoch reads the registry again.
@@ -200,7 +211,11 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
                 verdict,
                 result.abortCause(),
                 rerunId,
-                Stream.of(upgradeWarning.stream(), reports.findWarning().stream(), missingLogs.stream())
+                Stream.of(
+                                upgradeWarning.stream(),
+                                EvidenceMonitor.findDamageWarning(Bundle.open(evidenceDirectory)).stream(),
+                                reports.findWarning().stream(),
+                                missingLogs.stream())
                         .flatMap(Function.identity())
                         .toList());
         lab.store()

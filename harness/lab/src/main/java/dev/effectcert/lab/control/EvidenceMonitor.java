@@ -1,6 +1,7 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.evidence.StreamId;
+import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.lab.api.LostWrite;
 import dev.effectcert.lab.queue.RegistrySession;
 import dev.effectcert.lab.queue.RunArchives;
@@ -13,10 +14,12 @@ import dev.effectcert.witness.reader.IntactRuns;
 import dev.effectcert.witness.reader.StreamInspector;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
@@ -32,6 +35,8 @@ final class EvidenceMonitor {
     private static final String WARNING =
             "The lab lost a part of this run's evidence with a witness shard. The verdict stands, and a copy that was fetched before is valid.";
 
+    private static final String DAMAGE_WARNING =
+            "A witness shard lost acknowledged records of this run, or stayed unreachable, so the verdict lacks them.";
     private static final String REPORTS_WARNING =
             "The lab lost this run's reports and logs with disks of its first shard. The verdict stands, and a copy that was fetched before is valid.";
 
@@ -50,6 +55,11 @@ final class EvidenceMonitor {
         this.registry = registry;
         this.store = store;
         this.bundles = bundles;
+    }
+
+    /** No later comparison with the shards would find a loss that preceded the verdict, so the run's record must keep it. */
+    static Optional<String> findDamageWarning(Bundle evidence) {
+        return Optional.of(DAMAGE_WARNING).filter(_ -> evidence.lacksSealedBatches());
     }
 
     static boolean isLossAccepted(RunRecord run) {
@@ -128,8 +138,9 @@ final class EvidenceMonitor {
         Stream<LostWrite> reportLosses = store.listRuns()
                 .filter(run -> isMissing(run.archives().reports()) && !isReportLossAccepted(run))
                 .map(run -> describeLoss(run, LostWrite.Kind.FINISHED));
-        Stream<LostWrite> evidenceLosses = incompleteRunIds.stream()
-                .map(store::getRun)
+        Stream<LostWrite> evidenceLosses = store.listRuns()
+                .filter(run -> incompleteRunIds.contains(run.getId()) || hasWarning(run, DAMAGE_WARNING))
+                .sorted(Comparator.comparing(RunRecord::getId))
                 .filter(EvidenceMonitor::needsEvidence)
                 .map(run -> describeLoss(run, LostWrite.Kind.EVIDENCE));
         return Stream.concat(reportLosses, evidenceLosses).toList();

@@ -15,6 +15,7 @@ import dev.effectcert.lab.receipt.ReceiptQuorum;
 import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.lab.store.ArchiveStore;
 import dev.effectcert.lab.store.BundleStore;
+import dev.effectcert.lab.store.ViolationStore;
 import dev.effectcert.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ record LabContext(
         StorageQuota quota,
         ArchiveStore archives,
         BundleStore bundles,
+        ViolationStore violations,
         NodeMonitor nodes,
         RollbackDetector rollbacks,
         Path scratchDirectory) {

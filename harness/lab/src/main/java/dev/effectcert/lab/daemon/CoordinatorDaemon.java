@@ -21,6 +21,7 @@ import dev.effectcert.lab.receipt.ReceiptDirectory;
 import dev.effectcert.lab.server.ApiServer;
 import dev.effectcert.lab.store.ArchiveCache;
 import dev.effectcert.lab.store.ArchiveStore;
+import dev.effectcert.lab.store.ViolationDirectory;
 import dev.effectcert.registry.RegistryClient;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.transport.Credentials;
@@ -39,7 +40,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A coordinator process, active or standby. Its disk holds only scratch files and receipts. */
+/** A coordinator process, active or standby. Its disk holds only scratch files, receipts and copies of violations. */
 public final class CoordinatorDaemon {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorDaemon.class);
     private static final int EVENT_LOOP_COUNT = 8;
@@ -90,6 +91,7 @@ public final class CoordinatorDaemon {
                             lease,
                             new NodeProber(config, name, probeClient))) {
                 ReceiptDirectory.addRoutes(server, directory);
+                ViolationDirectory.addRoutes(server, directory, scratchDirectory);
                 PartitionDetector.addRoutes(server, probeClient, config);
                 AgentAnnouncements.addRoutes(server, lease);
                 NodeEndpoints.addRoutes(

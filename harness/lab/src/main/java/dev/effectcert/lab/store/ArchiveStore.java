@@ -1,7 +1,6 @@
 package dev.effectcert.lab.store;
 
 import dev.effectcert.lab.archive.ScratchDirectory;
-import dev.effectcert.lab.node.HttpCall;
 import dev.effectcert.protocol.Sha256;
 import dev.effectcert.transport.Address;
 import dev.effectcert.transport.Credentials;
@@ -13,15 +12,8 @@ import dev.effectcert.transport.NoResponseException;
 import dev.effectcert.transport.VertxRuntime;
 import io.vertx.core.AsyncResult;
 import io.vertx.core.Future;
-import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
-import io.vertx.core.file.AsyncFile;
-import io.vertx.core.file.OpenOptions;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,10 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -52,19 +41,17 @@ public final class ArchiveStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveStore.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(5);
-    private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
-    private final Vertx vertx;
+    private final FileTransfer transfer;
     private final JsonClient client;
     private final List<Address> replicas;
 
     private record Response<T>(Address replica, AsyncResult<T> result) {}
 
     public ArchiveStore(Vertx vertx, Credentials credentials, List<Address> replicas) {
-        this.vertx = vertx;
         this.replicas = replicas;
         client = new JsonClient(vertx, credentials);
+        transfer = new FileTransfer(vertx, client);
     }
 
     /** Returns the digest of {@code file} once a majority has fsynced it. {@link #repairReplicas} supplies the rest. */
@@ -241,23 +228,7 @@ public final class ArchiveStore implements AutoCloseable {
 
     private Future<Void> uploadFile(Address replica, String digest, Path file, ArchiveKind kind) {
         String uri = ArchiveReplica.CONTENT_PATH + digest + "?" + ArchiveReplica.KIND_PARAMETER + "=" + kind.name();
-        return vertx.fileSystem()
-                .open(file.toString(), new OpenOptions().setWrite(false).setCreate(false))
-                .compose(content -> content.size()
-                        .compose(byteCount -> sendContent(replica, uri, content, byteCount))
-                        .eventually(content::close));
-    }
-
-    private Future<Void> sendContent(Address replica, String uri, AsyncFile content, long byteCount) {
-        return client.sendRequest(
-                replica,
-                HttpMethod.PUT,
-                uri,
-                computeTimeout(byteCount),
-                request -> request.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(byteCount))
-                        .send(content.setReadBufferSize(1 << 18))
-                        .compose(JsonClient::checkStatus)
-                        .compose(HttpClientResponse::end));
+        return transfer.uploadFile(replica, uri, file);
     }
 
     /** Returns the failure, if any. */
@@ -266,40 +237,11 @@ public final class ArchiveStore implements AutoCloseable {
         if (byteCount < 0) {
             return Optional.of("it has no copy");
         }
-        // A write of an abandoned download may still be queued, and must not reach the new file.
-        Files.deleteIfExists(file);
         try {
-            VertxRuntime.awaitResult(client.sendRequest(
-                    replica,
-                    HttpMethod.GET,
-                    ArchiveReplica.CONTENT_PATH + digest,
-                    computeTimeout(byteCount),
-                    request -> failIfStalled(
-                            request.send()
-                                    .compose(JsonClient::checkStatus)
-                                    .compose(response -> HttpCall.writeStream(vertx, response, file)),
-                            file.toFile()::length)));
+            transfer.downloadFile(replica, ArchiveReplica.CONTENT_PATH + digest, byteCount, file);
         } catch (HttpStatusException | NoResponseException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
         return Sha256.digestFile(file).equals(digest) ? Optional.empty() : Optional.of("its copy is corrupt");
-    }
-
-    /** The timeout of a large transfer is too long to wait for a replica that has become silent. Call it on an event loop. */
-    private Future<Void> failIfStalled(Future<Void> transfer, LongSupplier receivedBytes) {
-        Promise<Void> result = Promise.promise();
-        AtomicLong previousBytes = new AtomicLong(-1);
-        long timerId = vertx.setPeriodic(STALL_CHECK_INTERVAL.toMillis(), _ -> {
-            long byteCount = receivedBytes.getAsLong();
-            if (previousBytes.getAndSet(byteCount) == byteCount) {
-                result.tryFail(new TimeoutException("no data arrived for " + STALL_CHECK_INTERVAL.toSeconds() + " s"));
-            }
-        });
-        transfer.onComplete(result::tryComplete, result::tryFail);
-        return result.future().andThen(_ -> vertx.cancelTimer(timerId));
-    }
-
-    private static Duration computeTimeout(long byteCount) {
-        return CALL_TIMEOUT.plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
     }
 }

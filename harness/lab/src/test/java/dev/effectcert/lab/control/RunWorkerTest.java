@@ -48,6 +48,7 @@ class RunWorkerTest extends RegistryFixture {
                 null,
                 null,
                 null,
+                null,
                 directory);
         RunSpec spec = new RunSpec(
                 "run",

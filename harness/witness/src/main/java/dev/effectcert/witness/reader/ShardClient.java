@@ -45,9 +45,13 @@ public final class ShardClient {
         return chain.toSeal();
     }
 
-    /** Verifies the available batches after {@code chain}, up to a total of {@code batchCount}, and passes them to {@code sink}. */
-    public void extendStream(String runId, HashChain chain, long batchCount, BatchSink sink) throws IOException {
-        new StreamReader(scheduler, replicas, runId, chain, prefix -> prefix.getBatchCount() >= batchCount, sink)
+    /**
+     * Verifies the available batches after {@code chain}, up to a total of {@code batchCount}, and passes them to {@code sink}.
+     *
+     * @return false if a replica that did not respond may hold the next one
+     */
+    public boolean extendStream(String runId, HashChain chain, long batchCount, BatchSink sink) throws IOException {
+        return new StreamReader(scheduler, replicas, runId, chain, prefix -> prefix.getBatchCount() >= batchCount, sink)
                 .readStream(timeout);
     }
 
@@ -65,8 +69,8 @@ public final class ShardClient {
         StreamReader reader = new StreamReader(
                 scheduler, replicas, key.runId(), chain, prefix -> prefix.getEndOffset() >= endOffset, _ -> {});
         if (!reader.readStream(timeout)) {
-            throw new IOException("cannot read fenced stream " + key + " to offset " + endOffset + " within "
-                    + timeout.toMillis() + " ms");
+            throw new ShardUnavailableException("cannot read fenced stream " + key + " to offset " + endOffset
+                    + " within " + timeout.toMillis() + " ms");
         }
         return chain.toSeal();
     }
@@ -168,8 +172,8 @@ public final class ShardClient {
                 }
             }
             if (scheduler.getNanoTime() - startNs >= timeout.toNanos()) {
-                throw new IOException("cannot " + action + " on a majority within " + timeout.toMillis() + " ms: "
-                        + broadcast.describeFailures());
+                throw new ShardUnavailableException("cannot " + action + " on a majority within " + timeout.toMillis()
+                        + " ms: " + broadcast.describeFailures());
             }
             scheduler.awaitDelay(RETRY_DELAY);
         }

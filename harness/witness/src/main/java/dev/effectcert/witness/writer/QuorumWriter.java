@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A lane's writer, as a state machine that is owned by the scheduler's event loop. Records go to the lane's preferred
@@ -39,6 +40,7 @@ public final class QuorumWriter implements EvidenceWriter {
     private final CompletableFuture<List<StreamSeal>> seals = new CompletableFuture<>();
     private final StreamWriter preferredStream;
     private StreamWriter activeStream;
+    private ObjLongConsumer<StreamId> commitListener = (_, _) -> {};
     private long appendCount;
     private boolean flushScheduled;
     private boolean tickScheduled;
@@ -78,6 +80,11 @@ public final class QuorumWriter implements EvidenceWriter {
         }
         preferredStream = streams.get(preferredShard);
         activeStream = preferredStream;
+    }
+
+    /** {@code listener} gets each stream's new count of acknowledged batches, before any callback of their records runs. */
+    public void setCommitListener(ObjLongConsumer<StreamId> listener) {
+        commitListener = listener;
     }
 
     @Override
@@ -165,8 +172,9 @@ public final class QuorumWriter implements EvidenceWriter {
         }
     }
 
-    private void completeRecords(List<PendingRecord> records) {
+    private void completeRecords(StreamWriter stream, List<PendingRecord> records) {
         if (!closed) {
+            commitListener.accept(stream.getStream(), stream.getCommittedBatchCount());
             scheduleFlush();
             records.forEach(backlog::completeRecord);
         }

@@ -1,5 +1,6 @@
 package dev.effectcert.witness.writer;
 
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.stream.Batch;
 import dev.effectcert.evidence.stream.HashChain;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -32,13 +34,14 @@ final class StreamWriter {
     private final long writerId;
     private final List<? extends BatchAppender> replicas;
     private final Scheduler scheduler;
-    private final Consumer<List<PendingRecord>> onCommit;
+    private final BiConsumer<StreamWriter, List<PendingRecord>> onCommit;
     private final Consumer<StreamKey> onFenced;
     private final HashChain chain;
     private final Deque<PendingRecord> queued = new ArrayDeque<>();
     private final Deque<InFlightBatch> inFlight = new ArrayDeque<>();
     private long queuedBytes;
     private long lastBatchedIndex = -1;
+    private long committedBatchCount;
     private long averageLatencyNs;
     private long nextProbeNs;
 
@@ -47,7 +50,7 @@ final class StreamWriter {
             long writerId,
             List<? extends BatchAppender> replicas,
             Scheduler scheduler,
-            Consumer<List<PendingRecord>> onCommit,
+            BiConsumer<StreamWriter, List<PendingRecord>> onCommit,
             Consumer<StreamKey> onFenced) {
         this.key = key;
         this.writerId = writerId;
@@ -127,6 +130,14 @@ final class StreamWriter {
         return chain.isClosed() && inFlight.isEmpty();
     }
 
+    StreamId getStream() {
+        return key.stream();
+    }
+
+    long getCommittedBatchCount() {
+        return committedBatchCount;
+    }
+
     StreamSeal getSeal() {
         return chain.toSeal();
     }
@@ -179,7 +190,8 @@ final class StreamWriter {
             long latencyNs = nowNs - committed.createdNs;
             averageLatencyNs += (latencyNs - averageLatencyNs) / 4;
             nextProbeNs = nowNs + Math.clamp(4 * latencyNs, MIN_PROBE_INTERVAL_NS, MAX_PROBE_INTERVAL_NS);
-            onCommit.accept(committed.records);
+            committedBatchCount++;
+            onCommit.accept(this, committed.records);
         }
     }
 }
