@@ -10,6 +10,10 @@
   <artifactId>effectcert-proxy</artifactId>
   <description>Links between hosts and services: framing, holds and tunnels.</description>
 
+  <properties>
+    <excludedGroups>adapters</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.effectcert</groupId>

@@ -37,6 +37,7 @@ final class Pipe {
     private @Nullable RequestRejector rejector;
     private @Nullable ByteBuf heldData;
     private boolean endOfFilePending;
+    private boolean hasEndedOutput;
     private boolean resetPending;
     private boolean finishPending;
     private boolean discardsData;
@@ -99,7 +100,13 @@ final class Pipe {
 
     void onEndOfFile() {
         endInput(/* isClosed= */ false);
-        endOfFilePending = true;
+        endOutput();
+    }
+
+    /** Sends an end of file after the data so far, unless one has been sent. */
+    void endOutput() {
+        endOfFilePending |= !hasEndedOutput;
+        hasEndedOutput = true;
         flushUnlessHeld();
     }
 

@@ -24,6 +24,7 @@ final class RequestRejector {
     private @Nullable Rejection activeRejection;
     private int waitingBytes;
     private boolean hasServerEnded;
+    private boolean hasEndedConnection;
 
     RequestRejector(MessageSplitter splitter, Pipe requests, Pipe replies) {
         this.splitter = splitter;
@@ -75,7 +76,7 @@ final class RequestRejector {
 
     private void advanceSegments() {
         List<ByteBuf> output = new ArrayList<>();
-        while (activeRejection == null && !waitingSegments.isEmpty()) {
+        while (activeRejection == null && !hasEndedConnection && !waitingSegments.isEmpty()) {
             Rejection rejection = splitter.findSelectedRejection(waitingSegments.element());
             Rejection.Turn turn = rejection == null ? Rejection.Turn.NEVER : rejection.findTurn();
             if (rejection == null || turn == Rejection.Turn.NEVER) {
@@ -91,7 +92,7 @@ final class RequestRejector {
             }
         }
         writeOutput(output);
-        if (hasServerEnded) {
+        if (hasServerEnded || hasEndedConnection) {
             discardSegments();
         }
     }
@@ -107,6 +108,10 @@ final class RequestRejector {
         activeRejection = rejection.isComplete() ? null : rejection;
         if (reply.isReadable()) {
             replies.processData(reply);
+        }
+        if (rejection.isComplete() && rejection.endsConnection()) {
+            hasEndedConnection = true;
+            replies.endOutput();
         }
     }
 

@@ -153,11 +153,23 @@ class RejectionTest {
     @ValueSource(booleans = {true, false})
     void shouldRollBackARejectedCommit(boolean isSimple) throws IOException {
         startPostgres();
+        writeText(client, encodeQuery("BEGIN"));
+        expectText(server, encodeQuery("BEGIN"));
+        writeText(server, encodeMessage('Z', "T"));
+        expectText(client, encodeMessage('Z', "T"));
         String commit = "COMMIT /* FAIL */";
+        String rollback = encodeMessage('P', MARKER + "\0ROLLBACK\0\0\0")
+                + encodeMessage('B', "\0" + MARKER + "\0".repeat(7))
+                + EXECUTE
+                + encodeMessage('C', "S" + MARKER + "\0");
         writeText(client, isSimple ? encodeQuery(commit) : encodeBind(commit) + EXECUTE + SYNC);
-        expectText(server, isSimple ? encodeQuery("SELECT " + MARKER) : encodeBind(commit) + FAILING_EXECUTE + SYNC);
-        expectText(server, encodeQuery("ROLLBACK"));
-        writeText(server, (isSimple ? "" : BOUND) + SERVER_ERROR + ABORTED + encodeMessage('C', "ROLLBACK\0") + IDLE);
+        expectText(
+                server,
+                isSimple
+                        ? encodeQuery("ROLLBACK; SELECT " + MARKER + "; " + commit)
+                        : encodeBind(commit) + rollback + FAILING_EXECUTE + SYNC);
+        String tag = encodeMessage('C', "ROLLBACK\0");
+        writeText(server, (isSimple ? tag : BOUND + BOUND + tag + encodeMessage('3', "")) + SERVER_ERROR + IDLE);
 
         expectText(client, (isSimple ? "" : BOUND) + SERIALIZATION_FAILURE + IDLE);
         assertThat(listRejections()).containsExactly("40001");
@@ -177,8 +189,19 @@ class RejectionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"BEGIN -- FAIL", "ROLLBACK /* FAIL */;", "begin; set local x = 'FAIL; SELECT'"})
-    void shouldNeverRejectAStatementThatControlsTheSession(String statement) throws IOException {
+    @ValueSource(
+            strings = {
+                "BEGIN -- FAIL",
+                "ROLLBACK /* FAIL */;",
+                "begin; set local x = 'FAIL; SELECT'",
+                "COMMIT /* FAIL, outside a transaction */",
+                "SET x = $$; FAIL$$; SELECT 1",
+                "SET x = E'\\'; FAIL'; SELECT 1",
+                "/* /* */ FAIL */ BEGIN",
+                "PREPARE TRANSACTION 'FAIL'",
+                "COPY t FROM 'FAIL'; SELECT 1"
+            })
+    void shouldNeverRejectARequestThatCannotFailOrIsNotUnderstood(String statement) throws IOException {
         startPostgres();
         writeText(client, encodeQuery(statement));
 
@@ -199,6 +222,26 @@ class RejectionTest {
         expectText(client, "0\r\n\r\nHTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n");
         expectText(server, poll);
         assertThat(listRejections()).containsExactly("HTTP 503");
+    }
+
+    @Test
+    void shouldEndTheConnectionAfterAResponseThatSaysSo() throws IOException {
+        writeText(client, "GET /FAIL HTTP/1.1\r\nConnection: close\r\n\r\nGET /later HTTP/1.1\r\n\r\n");
+
+        assertThat(client.getInputStream()).asString(StandardCharsets.US_ASCII).endsWith("Connection: close\r\n\r\n");
+        client.close();
+        assertThat(server.getInputStream().readAllBytes()).isEmpty();
+        assertThat(listRejections()).containsExactly("HTTP 503");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WATCH", "SENTINEL", "EXEC"})
+    void shouldNeverRejectARedisCommandWhoseErrorWouldLeaveAnotherState(String name) throws IOException {
+        String command = "*2\r\n$%s\r\n%s\r\n$4\r\nFAIL\r\n".formatted(name.length(), name);
+        writeText(client, command);
+
+        expectText(server, command);
+        assertThat(requests).extracting(Message::rejectability).containsExactly(Rejectability.NEVER);
     }
 
     /** The rejected bodies exceed the connection's window, and later headers refer to the HPACK entries of rejected ones. */

@@ -95,16 +95,26 @@ final class Http1Framer implements Framer {
                 || call.head().headers().contains(HttpHeaderNames.UPGRADE, "websocket", /* ignoreCase= */ true)) {
             return null;
         }
-        String closeHeader = HttpUtil.isKeepAlive(call.head()) ? "" : "Connection: close\r\n";
+        boolean closes = !HttpUtil.isKeepAlive(call.head());
+        String response = "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n"
+                + (closes ? "Connection: close\r\n" : "") + "\r\n";
         return new LocalRejection(
-                () -> findTurn(call.request()),
-                () -> Unpooled.copiedBuffer(
-                        "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n" + closeHeader + "\r\n",
-                        StandardCharsets.US_ASCII));
+                () -> findTurn(call.request()), () -> Unpooled.copiedBuffer(response, StandardCharsets.US_ASCII)) {
+            @Override
+            public boolean endsConnection() {
+                return closes;
+            }
+        };
     }
 
-    /** A response of unknown length ends its request's wait early, but the next response still follows its last byte. */
+    /**
+     * A response of unknown length ends its request's wait early, but the next response still follows its last byte. None follows
+     * a response that announced the end of the connection.
+     */
     private Rejection.Turn findTurn(Request request) {
+        if (closeNotice != CloseNotice.NONE) {
+            return Rejection.Turn.NEVER;
+        }
         Rejection.Turn turn = pending.findTurn(request);
         return turn == Rejection.Turn.NOW && !calls.getFirst().request().equals(request) ? Rejection.Turn.LATER : turn;
     }

@@ -164,10 +164,13 @@ final class MongoFramer implements Framer {
         @Override
         void readFrame(ByteBuf header, ByteBuf body) {
             Request request = requestsById.remove(header.getIntLE(8));
+            String prefix = body.toString(StandardCharsets.ISO_8859_1);
+            if (request != null) {
+                TransientError.findInMongo(prefix).ifPresent(error -> pending.reportError(request, error));
+            }
             pending.endRequest(request);
             lastReplyPrefix.clear().writeBytes(body, body.readerIndex(), body.readableBytes());
             if (splitter != null) {
-                String prefix = body.toString(StandardCharsets.ISO_8859_1);
                 Outcome outcome = EMPTY_RESULT.matcher(prefix).find() ? Outcome.NONE : Outcome.ROWS;
                 splitter.endReply(
                         getUnreadBytes(),

@@ -1,5 +1,8 @@
 package dev.effectcert.proxy.framing;
 
+import static dev.effectcert.proxy.framing.PostgresStatements.MAX_NAMES_BYTES;
+import static dev.effectcert.proxy.framing.PostgresStatements.MAX_STATEMENT_BYTES;
+
 import dev.effectcert.proxy.message.Message.Outcome;
 import dev.effectcert.proxy.message.Protocol;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Sync or a Flush. Its shape is that of its last statement.
  */
 final class PostgresFramer implements Framer {
-    private static final int MAX_STATEMENT_BYTES = 16 * 1024;
-    private static final int MAX_NAMES_BYTES = 256;
     private static final byte STARTUP_TYPE = 0;
 
     private static final byte[] STARTUP = "startup".getBytes(StandardCharsets.US_ASCII);
@@ -30,6 +33,9 @@ final class PostgresFramer implements Framer {
 
     private static final Pattern TAG_WITH_ROWS = Pattern.compile(".* [1-9]\\d*\0");
 
+    private static final Set<String> BEGIN_TAGS = Set.of("BEGIN\0", "START TRANSACTION\0");
+    private static final Set<String> END_TAGS = Set.of("COMMIT\0", "ROLLBACK\0", "PREPARE TRANSACTION\0");
+
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
     private final @Nullable SqlTransactions transactions;
@@ -38,6 +44,9 @@ final class PostgresFramer implements Framer {
     private final Deque<Batch> batches = new ArrayDeque<>();
     /** After an error, the server ignores every message up to the next Sync. */
     private boolean isSkippingToSync;
+
+    /** Whether the replies so far show a transaction block that has not failed. */
+    private boolean isInTransactionBlock;
 
     private boolean hasReadyForQuery;
     private boolean hasCommit;
@@ -81,6 +90,22 @@ final class PostgresFramer implements Framer {
         Batch batch = new Batch(pending.startRequest(new Request(Shapes::computeSqlShape, statement)), resultCount);
         batches.add(batch);
         return batch;
+    }
+
+    /** A COMMIT cannot fail outside a transaction block, or in one that has failed. */
+    private @Nullable Rejection createRejection(Request request, @Nullable PostgresFailurePoint point) {
+        if (point == null) {
+            return null;
+        }
+        BooleanSupplier canFail = () -> isInTransactionBlock || !point.needsOpenTransaction();
+        // An unanswered request may still begin the block.
+        if (batches.size() == 1 && !canFail.getAsBoolean()) {
+            return null;
+        }
+        return new PostgresRejection(point, () -> {
+            Rejection.Turn turn = pending.findTurn(request);
+            return turn == Rejection.Turn.NOW && !canFail.getAsBoolean() ? Rejection.Turn.NEVER : turn;
+        });
     }
 
     /** A request whose reply is incomplete. */
@@ -132,6 +157,7 @@ final class PostgresFramer implements Framer {
             return switch (header.getByte(0)) {
                 case STARTUP_TYPE, 'Q', 'P' -> MAX_STATEMENT_BYTES;
                 case 'B' -> MAX_NAMES_BYTES;
+                case 'E' -> splitter == null ? 0 : MAX_NAMES_BYTES;
                 default -> 0;
             };
         }
@@ -148,7 +174,7 @@ final class PostgresFramer implements Framer {
                 case 'Q', 'F' -> { // Query, FunctionCall
                     addMessage(type == 'Q' ? PostgresStatements.readString(body) : PostgresStatements.UNKNOWN);
                     isSimpleQuery = true;
-                    addQuery();
+                    addQuery(statement);
                     endBatch(Batch.UNTIL_READY);
                 }
                 case 'P' -> addMessage(statements.readParse(body));
@@ -156,7 +182,7 @@ final class PostgresFramer implements Framer {
                 case 'D', 'C' -> addMessage(statement); // Describe, Close
                 case 'E' -> { // Execute
                     addMessage(statement);
-                    addQuery();
+                    addQuery(statements.readExecute(body));
                 }
                 case 'S' -> endBatch(Batch.UNTIL_READY); // Sync
                 case 'H' -> readFlush();
@@ -181,9 +207,9 @@ final class PostgresFramer implements Framer {
             isSimpleQuery = false;
         }
 
-        private void addQuery() {
+        private void addQuery(byte[] query) {
             if (splitter != null) {
-                queries.add(statement);
+                queries.add(query);
             }
         }
 
@@ -223,8 +249,12 @@ final class PostgresFramer implements Framer {
                         getUnreadBytes(),
                         batch.request,
                         exchange,
-                        PostgresRejection.createForQueries(
-                                queries, batch.isFlushed(), () -> pending.findTurn(batch.request)));
+                        // After an error in an Execute, the server would ignore a simple query, and not answer it.
+                        createRejection(
+                                batch.request,
+                                isSimpleQuery && queries.size() > 1
+                                        ? null
+                                        : PostgresFailurePoint.findPoint(queries, isSimpleQuery)));
             }
             executingBatch = messageCount > 0 ? batch : executingBatch;
             isSkippingToSync = false;
@@ -264,16 +294,13 @@ final class PostgresFramer implements Framer {
             }
             isInReply = true;
             switch (type) {
-                case 'Z' -> readReadyForQuery(/* isIdle= */ body.readByte() == 'I');
+                case 'Z' -> readReadyForQuery(body.readByte());
                 case 'E' -> readError(body);
                 case 'D' -> outcome = Outcome.ROWS; // DataRow
                 case 'C', 's' -> { // CommandComplete, PortalSuspended
                     hasExecuted = true;
-                    if (body.isReadable()
-                            && TAG_WITH_ROWS
-                                    .matcher(body.toString(StandardCharsets.ISO_8859_1))
-                                    .matches()) {
-                        outcome = Outcome.ROWS;
+                    if (body.isReadable()) {
+                        readTag(body.toString(StandardCharsets.ISO_8859_1));
                     }
                     countResult();
                 }
@@ -298,7 +325,17 @@ final class PostgresFramer implements Framer {
             }
         }
 
-        private void readReadyForQuery(boolean isIdle) {
+        private void readTag(String tag) {
+            if (TAG_WITH_ROWS.matcher(tag).matches()) {
+                outcome = Outcome.ROWS;
+            }
+            // The reply to a Flush has no ReadyForQuery.
+            isInTransactionBlock = BEGIN_TAGS.contains(tag) || (isInTransactionBlock && !END_TAGS.contains(tag));
+        }
+
+        private void readReadyForQuery(byte status) {
+            boolean isIdle = status == 'I';
+            isInTransactionBlock = status == 'T';
             hasReadyForQuery = true;
             // The server goes on after an error about another connection, as that of a foreign table.
             closeNotice = closeNotice == CloseNotice.ERROR_REPLY ? CloseNotice.NONE : closeNotice;
@@ -319,6 +356,7 @@ final class PostgresFramer implements Framer {
                         .ifPresent(error -> pending.reportError(batches.getFirst().request, error));
             }
             hasExecuted = false;
+            isInTransactionBlock = false;
             outcome = Outcome.ERROR;
             while (!batches.isEmpty() && batches.getFirst().isFlushed()) {
                 endReply();

@@ -3,75 +3,37 @@ package dev.effectcert.proxy.framing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a statement with one that fails, so the server itself aborts the transaction and skips the rest of a pipeline.
- * The client gets that error as a deadlock or, at a COMMIT, as a serialization failure.
+ * Inserts a statement that fails, so the server itself runs what precedes it, aborts the transaction and skips the rest of the
+ * request. The client gets that error as a deadlock or, at a COMMIT, as a serialization failure. A COMMIT that fails ends its
+ * transaction, so there a ROLLBACK precedes the failure, and the client does not see its results.
  */
 final class PostgresRejection extends Rejection {
     /** Names a column or a portal that does not exist. The server's error quotes it, in any language. */
     private static final String MARKER = "effectcert_rejected_request";
 
-    private static final Pattern COMMENT_OR_STRING = Pattern.compile("(?s)--[^\\n]*+|/\\*.*?\\*/|'[^']*+'");
+    /** The types of the last result of a Parse, a Bind, a Close, a Describe and an Execute. */
+    private static final String RESULT_TYPES = "123TnCsI";
 
-    /** A server has no transient error for these. If a BEGIN failed, the statements pipelined behind it would commit. */
-    private static final Pattern SESSION_STATEMENT =
-            Pattern.compile("(?i)(?:BEGIN|START|ROLLBACK|ABORT|SAVEPOINT|RELEASE"
-                    + "|SET|RESET|SHOW|DISCARD|DEALLOCATE|CLOSE|LISTEN|UNLISTEN|COPY|unknown statement)\\b");
-
-    private static final Pattern BEGIN = Pattern.compile("(?i)(?:BEGIN|START)\\b");
-    private static final Pattern COMMIT = Pattern.compile("(?i)(?:COMMIT|END)\\b");
-
+    private final PostgresFailurePoint point;
     private final Supplier<Turn> turnFinder;
-
-    /** Counts the Execute messages of the request. A simple query has none. */
-    private final int executeIndex;
-
-    private final boolean beginsTransaction;
-    private final boolean isCommit;
     private final ServerMessages replies = new ServerMessages();
 
-    /** It is 0 for a request that ends in a Flush, whose reply ends with the error. */
-    private int remainingReadyCount;
+    /** The number of extended-query messages that precede the point, and whose results are still to come. */
+    private int remainingMessageCount;
 
-    private PostgresRejection(Supplier<Turn> turnFinder, int executeIndex, List<String> statements) {
+    /** The same for the statements of a simple query. */
+    private int remainingStatementCount;
+
+    /** Otherwise the request ends in a Flush, and its reply with the error. */
+    private boolean awaitsReadyForQuery;
+
+    PostgresRejection(PostgresFailurePoint point, Supplier<Turn> turnFinder) {
+        this.point = point;
         this.turnFinder = turnFinder;
-        this.executeIndex = executeIndex;
-        isCommit = COMMIT.matcher(statements.getLast()).lookingAt();
-        beginsTransaction = !isCommit && BEGIN.matcher(statements.getFirst()).lookingAt();
-    }
-
-    /**
-     * Returns the rejection of the first of {@code queries} that can fail, or null if there is none.
-     *
-     * @param queries the text of a simple query, or that of each Execute message
-     * @param isFlushed whether the request ends in a Flush, after which no ROLLBACK could end the transaction
-     */
-    static @Nullable Rejection createForQueries(List<byte[]> queries, boolean isFlushed, Supplier<Turn> turnFinder) {
-        for (int index = 0; index < queries.size(); index++) {
-            List<String> statements = splitStatements(queries.get(index));
-            if (statements.stream()
-                    .anyMatch(statement -> !SESSION_STATEMENT.matcher(statement).lookingAt())) {
-                PostgresRejection rejection = new PostgresRejection(turnFinder, index, statements);
-                return isFlushed && rejection.isCommit ? null : rejection;
-            }
-        }
-        return null;
-    }
-
-    private static List<String> splitStatements(byte[] query) {
-        String text = COMMENT_OR_STRING
-                .matcher(new String(query, StandardCharsets.ISO_8859_1))
-                .replaceAll(" ");
-        return Stream.of(text.split(";"))
-                .map(String::strip)
-                .filter(statement -> !statement.isEmpty())
-                .toList();
+        remainingStatementCount = point.statementIndex();
     }
 
     @Override
@@ -82,27 +44,39 @@ final class PostgresRejection extends Rejection {
     @Override
     public ByteBuf createSubstitute(ByteBuf request) {
         ByteBuf substitute = Unpooled.buffer();
-        int executeCount = 0;
+        int queryCount = 0;
         for (ByteBuf messages = request.slice(); messages.isReadable(); ) {
             ByteBuf message = messages.readSlice(1 + messages.getInt(messages.readerIndex() + 1));
             byte type = message.getByte(0);
-            remainingReadyCount += type == 'Q' || type == 'S' ? 1 : 0;
-            if (type == 'Q') {
-                substitute.writeBytes(
-                        encodeMessage('Q', (beginsTransaction ? "BEGIN; " : "") + "SELECT " + MARKER + "\0"));
-            } else if (type == 'E' && executeCount++ == executeIndex) {
-                // The name of a portal, and no limit on its rows.
-                substitute.writeBytes(encodeMessage('E', MARKER + "\0\0\0\0\0"));
+            awaitsReadyForQuery |= type == 'Q' || type == 'S';
+            if ((type == 'Q' || type == 'E') && queryCount++ == point.queryIndex()) {
+                substitute.writeBytes(type == 'Q' ? encodeFailingQuery(message) : encodeFailingExecute());
             } else {
+                remainingMessageCount += queryCount <= point.queryIndex() ? 1 : 0;
                 substitute.writeBytes(message);
             }
         }
-        // A COMMIT that fails ends its transaction.
-        if (isCommit) {
-            remainingReadyCount++;
-            substitute.writeBytes(encodeMessage('Q', "ROLLBACK\0"));
-        }
         return substitute;
+    }
+
+    private ByteBuf encodeFailingQuery(ByteBuf message) {
+        String text = message.skipBytes(1 + Integer.BYTES).toString(StandardCharsets.ISO_8859_1);
+        String failure = (point.isCommit() ? "ROLLBACK; " : "") + "SELECT " + MARKER + "; ";
+        return encodeMessage('Q', text.substring(0, point.offset()) + failure + text.substring(point.offset()));
+    }
+
+    private ByteBuf encodeFailingExecute() {
+        // The name of a portal, and no limit on its rows.
+        ByteBuf failure = encodeMessage('E', MARKER + "\0\0\0\0\0");
+        // The statement has a name, since the client may use its unnamed one again.
+        return point.isCommit()
+                ? Unpooled.wrappedBuffer(
+                        encodeMessage('P', MARKER + "\0ROLLBACK\0\0\0"),
+                        encodeMessage('B', "\0" + MARKER + "\0".repeat(7)),
+                        encodeMessage('E', "\0\0\0\0\0"),
+                        encodeMessage('C', "S" + MARKER + "\0"),
+                        failure)
+                : failure;
     }
 
     @Override
@@ -111,7 +85,7 @@ final class PostgresRejection extends Rejection {
     }
 
     private ByteBuf encodeError() {
-        String fields = isCommit
+        String fields = point.isCommit()
                 ? "C40001\0Mcould not serialize access due to read/write dependencies among transactions"
                 : "C40P01\0Mdeadlock detected";
         return encodeMessage('E', "SERROR\0VERROR\0" + fields + "\0\0");
@@ -121,7 +95,7 @@ final class PostgresRejection extends Rejection {
         return Unpooled.buffer()
                 .writeByte(type)
                 .writeInt(Integer.BYTES + body.length())
-                .writeBytes(body.getBytes(StandardCharsets.US_ASCII));
+                .writeBytes(body.getBytes(StandardCharsets.ISO_8859_1));
     }
 
     private final class ServerMessages extends PostgresFramer.Messages {
@@ -136,19 +110,28 @@ final class PostgresRejection extends Rejection {
                 return;
             }
             byte type = header.getByte(0);
-            remainingReadyCount -= type == 'Z' ? 1 : 0;
-            // The client gets the ReadyForQuery of the ROLLBACK, and neither its tag nor a warning about it.
-            boolean isHidden = isCommit && remainingReadyCount == 1 && (type == 'Z' || type == 'C' || type == 'N');
             if (type == 'E' && body.toString(StandardCharsets.ISO_8859_1).contains(MARKER)) {
                 replaceMessage(getUnreadBytes(), encodeError());
-            } else if (isHidden) {
+            } else if (RESULT_TYPES.indexOf(type) >= 0 && !countClientResult(type)) {
                 replaceMessage(getUnreadBytes(), Unpooled.EMPTY_BUFFER);
             } else {
                 forwardMessage(getUnreadBytes());
             }
-            if (remainingReadyCount == 0 && (type == 'Z' || type == 'E')) {
+            if (type == (awaitsReadyForQuery ? 'Z' : 'E')) {
                 completeRejection();
             }
+        }
+
+        /** Returns false if the result is one of an inserted statement. */
+        private boolean countClientResult(byte type) {
+            if (remainingMessageCount > 0) {
+                remainingMessageCount--;
+            } else if (remainingStatementCount > 0) {
+                remainingStatementCount -= type == 'C' ? 1 : 0;
+            } else {
+                return false;
+            }
+            return true;
         }
     }
 }

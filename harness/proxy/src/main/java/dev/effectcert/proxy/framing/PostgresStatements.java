@@ -10,10 +10,20 @@ import java.util.SequencedMap;
 final class PostgresStatements {
     static final byte[] UNKNOWN = "unknown statement".getBytes(StandardCharsets.US_ASCII);
 
+    static final int MAX_STATEMENT_BYTES = 16 * 1024;
+    static final int MAX_NAMES_BYTES = 256;
+
     private static final int MAX_COUNT = 1024;
 
     private final SequencedMap<String, byte[]> statementsByName =
             new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+    private final SequencedMap<String, byte[]> statementsByPortal = new LinkedHashMap<>();
+
+    /** A Parse has the name of its statement before the text. */
+    static boolean mayBeTruncated(byte[] statement) {
+        return statement.length >= MAX_STATEMENT_BYTES - MAX_NAMES_BYTES;
+    }
 
     static byte[] readString(ByteBuf body) {
         int length = body.bytesBefore((byte) 0);
@@ -25,17 +35,26 @@ final class PostgresStatements {
     byte[] readParse(ByteBuf body) {
         String name = readName(body);
         byte[] statement = readString(body);
-        statementsByName.put(name, statement);
-        if (statementsByName.size() > MAX_COUNT) {
-            statementsByName.pollFirstEntry();
-        }
-        return statement;
+        return putStatement(statementsByName, name, statement);
     }
 
     /** A Bind has the name of a portal, and then that of a statement. */
     byte[] readBind(ByteBuf body) {
-        readString(body);
-        return statementsByName.getOrDefault(readName(body), UNKNOWN);
+        String portal = readName(body);
+        return putStatement(statementsByPortal, portal, statementsByName.getOrDefault(readName(body), UNKNOWN));
+    }
+
+    /** An Execute has the name of a portal, which need not be the latest one. */
+    byte[] readExecute(ByteBuf body) {
+        return statementsByPortal.getOrDefault(readName(body), UNKNOWN);
+    }
+
+    private static byte[] putStatement(SequencedMap<String, byte[]> statements, String name, byte[] statement) {
+        statements.put(name, statement);
+        if (statements.size() > MAX_COUNT) {
+            statements.pollFirstEntry();
+        }
+        return statement;
     }
 
     private static String readName(ByteBuf body) {

@@ -50,6 +50,11 @@ public abstract class Rejection {
         return isComplete;
     }
 
+    /** Returns whether the server would close the connection after this error, and ignore any later request. */
+    public boolean endsConnection() {
+        return false;
+    }
+
     /** Calls {@link #forwardMessage} or {@link #replaceMessage} at the end of each message in {@code data}. */
     abstract void readReply(ByteBuf data);
 

@@ -78,6 +78,7 @@ final class RespFramer implements Framer {
         }
         closeNotice = name.equals("QUIT") ? closeNotice.combineWith(CloseNotice.BY_CLIENT) : closeNotice;
         if (splitter != null) {
+            boolean followsMulti = shapes.isInTransaction();
             String shape = shapes.addCommand(name, command.strings());
             if (shape == null) {
                 splitter.getSegmenter(/* fromClient= */ true).endPart(command.unreadBytes());
@@ -86,7 +87,9 @@ final class RespFramer implements Framer {
                         command.unreadBytes(),
                         request,
                         splitter.createExchange(Protocol.RESP, shape),
-                        isAnswered ? RespRejection.createForCommand(name, () -> pending.findTurn(request)) : null);
+                        isAnswered
+                                ? RespRejection.createForCommand(command, followsMulti, () -> pending.findTurn(request))
+                                : null);
             }
         }
     }

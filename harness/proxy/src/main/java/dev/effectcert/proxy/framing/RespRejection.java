@@ -17,6 +17,10 @@ final class RespRejection extends Rejection {
     private static final Set<String> CONNECTION_COMMANDS =
             Set.of("AUTH", "CLIENT", "DISCARD", "HELLO", "INFO", "PING", "QUIT", "RESET", "SELECT", "UNWATCH");
 
+    /** A busy server still runs these, with the subcommand if one is named. A Sentinel runs no scripts. */
+    private static final Set<String> COMMANDS_OF_BUSY_SERVER =
+            Set.of("FUNCTION KILL", "FUNCTION STATS", "REPLCONF", "SCRIPT KILL", "SENTINEL", "SHUTDOWN", "WATCH");
+
     private final Supplier<Turn> turnFinder;
     private final RespReader replies = new RespReader(0, 0, this::readValue);
 
@@ -24,9 +28,16 @@ final class RespRejection extends Rejection {
         this.turnFinder = turnFinder;
     }
 
-    /** Returns null if the command {@code name} is never rejected. */
-    static @Nullable Rejection createForCommand(String name, Supplier<Turn> turnFinder) {
-        if (CONNECTION_COMMANDS.contains(name) || name.endsWith(RespFramer.SUBSCRIPTION_SUFFIX)) {
+    /** Returns null if {@code command} is never rejected. {@code followsMulti} says whether a transaction is open. */
+    static @Nullable Rejection createForCommand(
+            RespReader.Value command, boolean followsMulti, Supplier<Turn> turnFinder) {
+        String name = command.getKeyword(0);
+        if (CONNECTION_COMMANDS.contains(name)
+                || name.endsWith(RespFramer.SUBSCRIPTION_SUFFIX)
+                || COMMANDS_OF_BUSY_SERVER.contains(name)
+                || COMMANDS_OF_BUSY_SERVER.contains(name + " " + command.getKeyword(1))
+                // An aborted EXEC ends every WATCH, which a DISCARD without a transaction does not.
+                || (name.equals("EXEC") && !followsMulti)) {
             return null;
         }
         return name.equals("EXEC")

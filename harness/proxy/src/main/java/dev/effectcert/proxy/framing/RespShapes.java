@@ -21,6 +21,10 @@ final class RespShapes {
     /** The distinct shapes of the open transaction. */
     private final Set<String> transactionShapes = new LinkedHashSet<>();
 
+    boolean isInTransaction() {
+        return !transactionShapes.isEmpty();
+    }
+
     /** Returns null from MULTI until EXEC, whose shape includes the others, because nothing runs before EXEC. */
     @Nullable
     String addCommand(String name, List<String> strings) {

@@ -1,6 +1,7 @@
 package dev.effectcert.proxy.framing;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.Set;
@@ -22,8 +23,8 @@ public record TransientError(String code, boolean isConflict) {
     /** Insufficient resources, a system error, a cancelled statement or a read-only server. */
     private static final Pattern POSTGRES_UNAVAILABLE = Pattern.compile("53...|58...|57014|25006");
 
-    /** A lock wait timeout and a deadlock. */
-    private static final Set<Integer> MYSQL_CONFLICTS = Set.of(1205, 1213);
+    /** A lock wait timeout, a deadlock, a changed row, a rollback by group replication, and a lock that is not available. */
+    private static final Set<Integer> MYSQL_CONFLICTS = Set.of(1205, 1213, 1020, 3101, 3572);
 
     /** A full disk or table, a read-only server, and an interrupted or timed out statement. */
     private static final Set<Integer> MYSQL_UNAVAILABLE = Set.of(1021, 1114, 1290, 1836, 1317, 1969, 3024);
@@ -36,6 +37,18 @@ public record TransientError(String code, boolean isConflict) {
 
     /** DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED, INTERNAL and UNAVAILABLE. */
     private static final Set<Integer> GRPC_STATUSES = Set.of(4, 8, 13, 14);
+
+    /** gRPC's equivalent of a serialization failure. */
+    private static final int GRPC_ABORTED = 10;
+
+    private static final Pattern MONGO_CODE_FIELD = Pattern.compile("(?s)\\x10code\\x00(.{4})");
+
+    /** LockTimeout, WriteConflict and NoSuchTransaction. */
+    private static final Set<Integer> MONGO_CONFLICTS = Set.of(24, 112, 251);
+
+    /** An exceeded time limit, an unconfirmed write, an unreachable member, and a member that is not, or no longer, the primary. */
+    private static final Set<Integer> MONGO_UNAVAILABLE =
+            Set.of(50, 262, 64, 6, 7, 89, 9001, 189, 10107, 11602, 13435, 13436);
 
     static Optional<TransientError> findInPostgres(ByteBuf errorFields) {
         Matcher field = POSTGRES_CODE_FIELD.matcher(errorFields.toString(StandardCharsets.ISO_8859_1));
@@ -61,7 +74,23 @@ public record TransientError(String code, boolean isConflict) {
     }
 
     static Optional<TransientError> findInGrpc(int status) {
-        return createIf(GRPC_STATUSES.contains(status), "gRPC " + status, false);
+        boolean isConflict = status == GRPC_ABORTED;
+        return createIf(isConflict || GRPC_STATUSES.contains(status), "gRPC " + status, isConflict);
+    }
+
+    /** A reply with a cursor or a value has the engine's own documents, whose fields may have any name. */
+    static Optional<TransientError> findInMongo(String replyPrefix) {
+        Matcher field = MONGO_CODE_FIELD.matcher(replyPrefix);
+        if (!replyPrefix.contains("\2errmsg\0")
+                || replyPrefix.contains("Batch\0")
+                || replyPrefix.contains("\3value\0")
+                || !field.find()) {
+            return Optional.empty();
+        }
+        int code = Unpooled.copiedBuffer(field.group(1), StandardCharsets.ISO_8859_1)
+                .getIntLE(0);
+        boolean isConflict = MONGO_CONFLICTS.contains(code);
+        return createIf(isConflict || MONGO_UNAVAILABLE.contains(code), "MongoDB " + code, isConflict);
     }
 
     private static Optional<TransientError> createIf(boolean isTransient, String code, boolean isConflict) {
