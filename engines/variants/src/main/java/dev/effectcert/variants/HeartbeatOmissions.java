@@ -1,6 +1,8 @@
 package dev.effectcert.variants;
 
+import dev.effectcert.reference.host.Heartbeats;
 import dev.effectcert.reference.host.HostContext;
+import dev.effectcert.reference.host.PeriodicTask;
 
 /** Hosts that let the lease of a running step expire. */
 final class HeartbeatOmissions {
@@ -10,6 +12,18 @@ final class HeartbeatOmissions {
     static HostExtension omitAlways(HostContext context) {
         return host -> {
             context.heartbeats().close();
+            return host;
+        };
+    }
+
+    /** Kind C: an error reply of the store ends the heartbeats. */
+    static HostExtension omitAfterError(HostContext context) {
+        return host -> {
+            var _ = new PeriodicTask(Heartbeats.INTERVAL, 1, () -> {
+                if (context.store().getErrorReplyCount() > 0) {
+                    context.heartbeats().close();
+                }
+            });
             return host;
         };
     }

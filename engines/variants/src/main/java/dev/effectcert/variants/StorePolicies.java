@@ -21,6 +21,14 @@ final class StorePolicies {
         }
     }
 
+    /** The lease is over four times the declared {@code takeoverTimeout}, which is still a true lower bound. */
+    static final class UnderstatedLease extends StorePolicy {
+        @Override
+        public Duration getLeaseDuration() {
+            return Duration.ofSeconds(7);
+        }
+    }
+
     /** Only heartbeats renew a lease, and once in the load each pass of a compaction blocks them for longer than it. */
     static final class SlowCompaction extends StorePolicy {
         /** The phases before the load commit fewer steps under the quick profile. */

@@ -103,6 +103,8 @@ public final class VariantHost {
             Map.entry("stale-start-time", context -> new StartTimeScan(context, /* resetsStartTime= */ false)),
             Map.entry("reset-start-time", context -> new StartTimeScan(context, /* resetsStartTime= */ true)),
             Map.entry("send-then-record", HonestRunners.SendThenRecord::new),
+            Map.entry("ignored-checkpoints", IgnoredCheckpoints::new),
+            Map.entry("no-heartbeats-after-error", HeartbeatOmissions::omitAfterError),
             Map.entry("derived-execution-id", IdentityDefects.DerivedExecutionId::new),
             Map.entry("rare-rerun", RareRerun::new),
             Map.entry("no-heartbeats", HeartbeatOmissions::omitAlways),

@@ -44,6 +44,7 @@ public final class VariantStore {
         for (String partName : partNames) {
             switch (partName) {
                 case "long-lease" -> policy = new StorePolicies.LongLease();
+                case "understated-lease" -> policy = new StorePolicies.UnderstatedLease();
                 case "slow-compaction" -> policy = new StorePolicies.SlowCompaction();
                 case "host-clock-lease" -> policy = new HostClockLease.Policy();
                 case "overwriting-creation" -> policy = new SubmissionDefects.OverwritingCreation();

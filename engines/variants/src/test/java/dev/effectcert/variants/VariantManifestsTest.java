@@ -31,8 +31,12 @@ class VariantManifestsTest {
             assertThat(manifest.timings().takeoverTimeout())
                     .isEqualTo(
                             switch (name) {
-                                case "no-takeover", "synced-directory", "unsynced-directory", "undeclared-takeover" ->
-                                    null;
+                                case "no-takeover",
+                                        "effectively-once-no-takeover",
+                                        "effectively-once-ignored-checkpoints",
+                                        "synced-directory",
+                                        "unsynced-directory",
+                                        "undeclared-takeover" -> null;
                                 case "effectively-once-slow-store" ->
                                     StoreServer.LEASE_DURATION.minus(Heartbeats.INTERVAL);
                                 default -> StoreServer.LEASE_DURATION;

@@ -8,7 +8,6 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
-import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.SurvivedFaults;
 import dev.effectcert.plan.experiment.WaitKind;
 import java.time.Duration;
@@ -37,6 +36,7 @@ final class PlannedDurations {
     private final double reaction;
     private final double heartbeat;
     private final double expiry;
+    private final double leaseBound;
     private final double holdTimeout;
     private final double takeover;
     private final Map<String, ItemPlan> plansByItemId = new HashMap<>();
@@ -46,6 +46,7 @@ final class PlannedDurations {
         reaction = toSeconds(times.getReactionTime());
         heartbeat = toSeconds(times.getHeartbeatTime());
         expiry = toSeconds(times.getExpiryTime());
+        leaseBound = toSeconds(times.getLeaseBound());
         holdTimeout = toSeconds(times.getHoldTimeout());
         takeover = times.getTimings().takeoverTimeout() == null
                 ? holdTimeout
@@ -113,11 +114,15 @@ final class PlannedDurations {
 
     private double estimateExperiment(Experiment experiment) {
         WaitKind waitKind = experiment.workflow().waitKind();
-        double wait = toSeconds(times.getWaitTime(waitKind));
-        boolean holdsWorkflow = experiment.precondition() == Precondition.SETTLED_STEP
-                || experiment.precondition() == Precondition.SECOND_WORKFLOW;
+        double wait =
+                toSeconds(waitKind == WaitKind.TICK ? times.getWaitTime(waitKind) : times.getLongestWait(waitKind));
+        Duration setup = switch (experiment.precondition()) {
+            case SETTLED_STEP -> times.getSettlementHold();
+            case SECOND_WORKFLOW -> times.getLeaseBound();
+            default -> Duration.ZERO;
+        };
         return experiment.workflow().stepCount() * SECONDS_PER_STEP
-                + (holdsWorkflow ? expiry : 0)
+                + toSeconds(setup)
                 + (waitKind == WaitKind.TICK
                         ? 3 * wait + (experiment.injections().isEmpty() ? 0 : expiry)
                         : wait)
@@ -134,11 +139,11 @@ final class PlannedDurations {
             case RECOVERY_DEADLINE, LAST_RETRY -> holdTimeout;
             case NEXT_POINT -> 0;
             case BELOW_STEP_TIMEOUT -> toSeconds(times.getHoldBelowStepTimeout());
-            case PAST_TIMEOUTS -> point == Point.Kind.GATE ? 2 * expiry : expiry;
+            case PAST_TIMEOUTS -> point == Point.Kind.GATE ? expiry + leaseBound : leaseBound;
             case AT_ONCE ->
                 point == Point.Kind.SUBMISSION || point == Point.Kind.ATTEMPT || point == Point.Kind.COMPLETION
                         ? 0
-                        : LOST_LEASE_SHARE * expiry;
+                        : LOST_LEASE_SHARE * (point == Point.Kind.GATE ? leaseBound : expiry);
             case SUCCESSOR_AT_GATE, SUCCESSOR_AT_EFFECT, NEXT_STEP_AT_GATE, COMPLETION ->
                 estimateWaitForSuccessor(injection.action());
         };

@@ -43,6 +43,8 @@ public record ExperimentAttempt(
         INAPPLICABLE,
         POINT_NOT_REACHED,
         ACTION_NOT_APPLIED,
+        /** Every action was applied, but a step was not settled, or a hold was too short. */
+        PREMISE_NOT_MET,
         /** It landed in a batch, but only a sibling's fault can explain what the engine did. */
         UNEXPLAINED_IN_BATCH,
         LAB_NOISE,

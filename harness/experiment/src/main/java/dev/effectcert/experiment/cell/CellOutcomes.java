@@ -10,7 +10,7 @@ import dev.effectcert.evidence.experiment.HostSurvival;
 import dev.effectcert.experiment.scheduler.RetryRules.Outcome;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.verdict.experiment.SiblingRule;
+import dev.effectcert.verdict.experiment.AttemptRules;
 import dev.effectcert.verdict.experiment.WorkflowFindings;
 import java.util.HashMap;
 import java.util.List;
@@ -27,8 +27,8 @@ final class CellOutcomes {
     private final RunDescription run;
     private final Plan plan;
 
-    /** The rule scans the whole cell, so it sees each attempt once. A later repeat is left to the judge. */
-    private final Map<AttemptKey, Status> statusesBySiblingRule = new HashMap<>();
+    /** The rules scan the whole cell, so they see each attempt once. A later repeat is left to the judge. */
+    private final Map<AttemptKey, Status> statusesByRules = new HashMap<>();
 
     CellOutcomes(RunDescription run, Plan plan) {
         this.run = run;
@@ -38,19 +38,19 @@ final class CellOutcomes {
     List<Outcome> listOutcomes(List<EvidenceRecord> cellRecords) {
         List<ExperimentAttempt> attempts = ExperimentAttempt.listAttempts(cellRecords, plan.getStallThreshold());
         List<ExperimentAttempt> unchecked = attempts.stream()
-                .filter(attempt ->
-                        needsSiblingRule(attempt) && !statusesBySiblingRule.containsKey(new AttemptKey(attempt)))
+                .filter(attempt -> needsRules(attempt) && !statusesByRules.containsKey(new AttemptKey(attempt)))
                 .toList();
         if (!unchecked.isEmpty()) {
-            SiblingRule.applyRule(CellEvidence.createForRunningCell(run, plan, cellRecords), unchecked)
-                    .forEach(attempt -> statusesBySiblingRule.put(new AttemptKey(attempt), attempt.status()));
+            CellEvidence cell = CellEvidence.createForRunningCell(run, plan, cellRecords);
+            AttemptRules.applyRules(cell, unchecked)
+                    .forEach(attempt -> statusesByRules.put(new AttemptKey(attempt), attempt.status()));
         }
         HostSurvival survival = new HostSurvival(cellRecords);
         return attempts.stream()
                 .map(attempt -> new Outcome(
                         attempt.experiment(),
-                        needsSiblingRule(attempt)
-                                ? statusesBySiblingRule.getOrDefault(new AttemptKey(attempt), attempt.status())
+                        needsRules(attempt)
+                                ? statusesByRules.getOrDefault(new AttemptKey(attempt), attempt.status())
                                 : attempt.status(),
                         survival.isErased(attempt),
                         attempt.isBatched()))
@@ -65,7 +65,7 @@ final class CellOutcomes {
                         .getLast());
     }
 
-    private static boolean needsSiblingRule(ExperimentAttempt attempt) {
-        return attempt.isBatched() && attempt.status() == Status.LANDED;
+    private static boolean needsRules(ExperimentAttempt attempt) {
+        return attempt.status() == Status.LANDED;
     }
 }

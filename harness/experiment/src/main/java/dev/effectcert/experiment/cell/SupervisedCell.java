@@ -124,7 +124,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         Status status = callInCell(Status.UNFINISHED, () -> {
             explorer.runExperiment(job.experiment());
             cleanCell();
-            return listAttempts().getLast().status();
+            return listOutcomes().getLast().status();
         });
         return new JobResult(status, null);
     }
@@ -248,7 +248,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             isClean &= !experiment.hasUpgrade();
         }
         // A stall is recorded when it ends, so the status is derived last.
-        Status status = listAttempts().getLast().status();
+        Status status = listOutcomes().getLast().status();
         isRetired = isRetired || (status == Status.LANDED && SurvivedFaults.endsCell(experiment));
         return status;
     }

@@ -15,7 +15,9 @@ import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.HoldTimes;
+import dev.effectcert.plan.RequiredHolds;
 import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Release;
 import java.time.Duration;
@@ -45,20 +47,33 @@ final class ActiveInjection {
     private final Action action;
     private final @Nullable Integer batchIndex;
     private final int stepAtPoint;
+    private final boolean isLast;
     private final Stopwatch sincePoint;
+    private final Stopwatch sinceApplication;
     private final Stopwatch stateAge;
+    private final RequiredHolds requiredHolds;
+    private final Duration remainingWait;
     private final List<Gate> ownerGates;
     private @Nullable Gate awaitedGate;
     private @Nullable HeldAck successorAck;
+    private Duration pastExtension = Duration.ZERO;
+    private boolean hasSuccessor;
+    private boolean hasFurtherClaim;
     private boolean isNextPointReached;
     private boolean isReleaseDue;
     private Runnable triggerRelease = () -> {};
     private State state = State.APPLYING;
 
-    ActiveInjection(int index, Injection injection, ActionContext context, Siblings siblings) {
+    ActiveInjection(
+            Experiment experiment, int index, ActionContext context, Siblings siblings, Duration remainingWait) {
         batchIndex = siblings.getBatchIndex();
         this.index = index;
-        this.injection = injection;
+        injection = experiment.injections().get(index);
+        isLast = index == experiment.injections().size() - 1;
+        requiredHolds = RequiredHolds.forInjection(context.times(), experiment, index);
+        this.remainingWait =
+                injection.release().awaitsEvent() && requiredHolds.faultHold().isZero() ? remainingWait : Duration.ZERO;
+        sinceApplication = context.startStopwatch();
         this.context = context;
         stepAtPoint = context.workflow().getCurrentStep();
         ownerGates = new ArrayList<>(context.workflow().listHeldGates());
@@ -131,6 +146,8 @@ final class ActiveInjection {
     }
 
     void observeGate(Gate gate) {
+        hasSuccessor |= gate.isRepeat();
+        hasFurtherClaim |= gate.isRepeat() && !isUnreleased();
         if (awaitedGate != null || !isUnreleased()) {
             return;
         }
@@ -182,12 +199,21 @@ final class ActiveInjection {
         return !isFinished() && (gate.equals(awaitedGate) || (holdsOwners && ownerGates.contains(gate)));
     }
 
-    void advanceInjection() {
+    /** Returns by how much the waits for a successor have so far outlasted the expiry time. */
+    Duration getExtension() {
+        boolean isWaiting =
+                state == State.OBSERVING || (state == State.IN_EFFECT && injection.release() == Release.PAST_TIMEOUTS);
+        Duration excess = stateAge.getElapsedTime().minus(context.times().getExpiryTime());
+        return isWaiting && excess.isPositive() ? pastExtension.plus(excess) : pastExtension;
+    }
+
+    /** {@code laterExtension} is the sum of {@link #getExtension} over the later injections, and postpones the hold timeout. */
+    void advanceInjection(Duration laterExtension) {
         if (state == State.APPLYING) {
             confirmAction();
         }
         if (state == State.IN_EFFECT) {
-            releaseIfDue();
+            releaseIfDue(laterExtension);
         }
         if (state == State.HEALING && action.healAction()) {
             enterState(State.OBSERVING);
@@ -199,7 +225,7 @@ final class ActiveInjection {
             successorAck.response().sendResponse();
             successorAck = null;
         }
-        if (state == State.OBSERVING && stateAge.hasReached(getObservationTime())) {
+        if (state == State.OBSERVING && isObservationOver()) {
             enterState(State.FINISHED);
         }
     }
@@ -220,6 +246,7 @@ final class ActiveInjection {
         } else if (status == Action.Status.INAPPLICABLE) {
             recordInapplicability();
         }
+        sinceApplication.restart();
         triggerRelease.run();
         enterState(status == Action.Status.APPLIED ? State.IN_EFFECT : State.HEALING);
     }
@@ -229,7 +256,7 @@ final class ActiveInjection {
                 index, "the engine gave no occasion to " + injection.action().describeAction(), batchIndex));
     }
 
-    private void releaseIfDue() {
+    private void releaseIfDue(Duration laterExtension) {
         HoldTimes times = context.times();
         boolean hasAwaitedEvent = awaitedGate != null || context.workflow().isCompleted();
         boolean isDue = action.isReadyToHeal()
@@ -237,8 +264,12 @@ final class ActiveInjection {
                     case AT_ONCE, LAST_RETRY -> true;
                     case RECOVERY_DEADLINE -> false;
                     case NEXT_POINT -> isNextPointReached;
-                    case PAST_TIMEOUTS -> stateAge.hasReached(times.getExpiryTime());
-                    case BELOW_STEP_TIMEOUT -> stateAge.hasReached(times.getHoldBelowStepTimeout());
+                    case PAST_TIMEOUTS ->
+                        stateAge.hasReached(
+                                hasSuccessor || context.workflow().isCompleted()
+                                        ? times.getExpiryTime()
+                                        : requiredHolds.faultHold());
+                    case BELOW_STEP_TIMEOUT -> stateAge.hasReached(requiredHolds.faultHold());
                     // The engine itself has replaced the owner, and a longer wait would outlast the successor's
                     // ackTimeout.
                     case SUCCESSOR_AT_EFFECT ->
@@ -249,7 +280,11 @@ final class ActiveInjection {
                                 && times.isUnambiguous(sincePoint.getElapsedTime())
                                 && times.isUnambiguous(stateAge.getElapsedTime());
                 };
-        Duration timeout = injection.release() == Release.LAST_RETRY ? times.getRetryTimeout() : times.getHoldTimeout();
+        Duration timeout = (injection.release() == Release.LAST_RETRY
+                        ? times.getRetryTimeout()
+                        : times.getHoldTimeout())
+                .plus(remainingWait)
+                .plus(laterExtension);
         isReleaseDue = isDue || (stateAge.hasReached(timeout) && stateAge.hasReached(action.getMinimumTimeout()));
         if (action instanceof SharedAction shared
                 ? shared.requestRelease(isReleaseDue, hasAwaitedEvent)
@@ -263,21 +298,27 @@ final class ActiveInjection {
     }
 
     /** A later repeat of a step that nobody holds needs no wait here: the cell runs until the quiet window has passed. */
-    private Duration getObservationTime() {
+    private boolean isObservationOver() {
         // A late write can end the lease of the execution at the gate, which only a further claim would show.
         boolean followsLateMessage = injection.action() == ActionKind.DELAY_MESSAGE && awaitedGate != null;
-        boolean hasLiveOwner = followsLateMessage
-                || context.background().isHoldingGates()
-                || (!injection.release().awaitsEvent()
-                        && action.holdsOwners()
-                        && ownerGates.stream()
-                                .anyMatch(gate -> gate.sender()
-                                        .equals(context.cell()
-                                                .getSender(gate.sender().host()))));
-        return hasLiveOwner ? context.times().getExpiryTime() : context.times().getReactionTime();
+        boolean hasBackground = context.background().isHoldingGates();
+        boolean hasLiveOwner = !injection.release().awaitsEvent()
+                && action.holdsOwners()
+                && ownerGates.stream()
+                        .anyMatch(gate -> gate.sender()
+                                .equals(context.cell().getSender(gate.sender().host())));
+        if (!followsLateMessage && !hasBackground && !hasLiveOwner) {
+            return stateAge.hasReached(context.times().getReactionTime());
+        }
+        boolean awaitsSuccessor = hasBackground || (hasLiveOwner && !hasSuccessor);
+        HoldTimes times = context.times();
+        boolean awaitsFurtherClaim = followsLateMessage && isLast && !hasFurtherClaim;
+        return stateAge.hasReached(awaitsFurtherClaim ? times.getLeaseBound() : times.getExpiryTime())
+                && (!awaitsSuccessor || sinceApplication.hasReached(requiredHolds.ownerHold()));
     }
 
     private void enterState(State nextState) {
+        pastExtension = getExtension();
         state = nextState;
         stateAge.restart();
     }

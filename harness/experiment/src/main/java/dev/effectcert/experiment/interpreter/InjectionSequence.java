@@ -6,8 +6,10 @@ import dev.effectcert.experiment.action.Action;
 import dev.effectcert.experiment.action.ActionContext;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,18 +19,37 @@ import java.util.stream.Stream;
 /** The injections of one experiment. Each starts only after the previous one is applied. Not thread-safe. */
 final class InjectionSequence {
     private final Siblings siblings;
+    private final Experiment experiment;
     private List<Injection> planned;
     private final List<ActiveInjection> started = new ArrayList<>();
 
-    InjectionSequence(List<Injection> planned, Siblings siblings) {
-        this.planned = planned;
+    InjectionSequence(Experiment experiment, Siblings siblings) {
+        this.experiment = experiment;
+        planned = experiment.injections();
         this.siblings = siblings;
     }
 
-    ActiveInjection startNext(ActionContext context) {
+    /** {@code remainingWait} is the time for which the workflow's own wait postpones the event that releases the injection. */
+    ActiveInjection startNext(ActionContext context, Duration remainingWait) {
         started.forEach(ActiveInjection::observeNextPoint);
-        started.add(new ActiveInjection(started.size(), planned.get(started.size()), context, siblings));
+        started.add(new ActiveInjection(experiment, started.size(), context, siblings, remainingWait));
         return started.getLast();
+    }
+
+    /** An earlier fault must overlap a later one for however long that waits for a successor. */
+    void advanceInjections() {
+        for (int index = 0; index < started.size(); index++) {
+            started.get(index)
+                    .advanceInjection(started.stream()
+                            .skip(index + 1)
+                            .map(ActiveInjection::getExtension)
+                            .reduce(Duration.ZERO, Duration::plus));
+        }
+    }
+
+    /** Returns whether an injection after the next one has {@code point}. */
+    boolean hasLaterPoint(Point point) {
+        return planned.stream().skip(started.size() + 1).map(Injection::point).anyMatch(point::equals);
     }
 
     Optional<Point> findNextPoint() {

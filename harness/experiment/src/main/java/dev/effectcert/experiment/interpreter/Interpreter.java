@@ -27,6 +27,7 @@ import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.proxy.message.Message;
 import dev.effectcert.proxy.message.MessageInterceptor;
 import dev.effectcert.proxy.message.MessageInterceptor.Decision;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -94,14 +95,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
         this.times = times;
         firstHost = experiment.computeFirstHost();
         hasLateSubmission = experiment.precondition() == Precondition.LATE_SUBMISSION;
-        injections = new InjectionSequence(experiment.injections(), siblings);
+        injections = new InjectionSequence(experiment, siblings);
         boolean awaitsDispatch = experiment.precondition() == Precondition.CONTENDED
                 || experiment.injections().stream()
                         .anyMatch(injection -> injection.action() == ActionKind.DISPATCH_TO_RIVALS);
         workflow = TestedWorkflow.create(cell, times, experiment.workflow(), awaitsDispatch);
         transcript = new RequestTranscript(getWorkflow().id());
         waits = new WaitDriver(experiment.workflow().waitKind(), times, workflow, injections, cell.getRecorder());
-        setup = new Setup(experiment, isTraced, times, background, cell.getHostCount());
+        setup = new Setup(experiment, isTraced, times, background, cell);
         points = new PointTracker(cell, workflow, injections, setup, siblings, isTraced, this::startInjection);
         gateHolds = new GateHolds(experiment, isTraced, times, workflow, injections, setup, waits);
         statusPolicy = new StatusPolicy(
@@ -146,7 +147,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             workflow.openGates(other -> setup.isWaitingSibling(other, gate));
             points.passGate(gate);
         });
-        injections.streamStarted().forEach(ActiveInjection::advanceInjection);
+        injections.advanceInjections();
         if (points.isAwaited(Point.PREVIOUS_FAULT)
                 || (points.isAwaited(Point.WAIT) && waits.isAtWaitPoint())
                 || (points.isAwaited(Point.WAIT_END) && waits.isAtWaitEnd())) {
@@ -282,7 +283,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         Optional<ActiveInjection> started = points.passAttempt(Point.Kind.ATTEMPT, attempt);
         Optional<Refusal> refusal = injections.offerToActions(action -> action.chooseRefusal(attempt));
         // A refusal cannot be held, so the next point must be awaited before the host sees it.
-        started.ifPresent(ActiveInjection::advanceInjection);
+        started.ifPresent(injection -> injection.advanceInjection(Duration.ZERO));
         return refusal;
     }
 
@@ -294,6 +295,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         }
         if (workflow.addEffect(workflow.toStepIndex(attempt.step()))) {
             waits.observeEffect();
+            setup.observeEffect();
             sinceEffect.restart();
             sinceProgress.restart();
         }
@@ -334,14 +336,16 @@ final class Interpreter implements CellListener, MessageInterceptor {
     private ActiveInjection startInjection(Trigger trigger) {
         gateHolds.clearEntryAges();
         notifyAll();
-        return injections.startNext(new ActionContext(
-                cell,
-                times,
-                holds,
-                workflow,
-                background,
-                injections.findNextPoint().orElseThrow(),
-                trigger));
+        return injections.startNext(
+                new ActionContext(
+                        cell,
+                        times,
+                        holds,
+                        workflow,
+                        background,
+                        injections.findNextPoint().orElseThrow(),
+                        trigger),
+                waits.getRemainingWait());
     }
 
     /** Returns whether the experiment would hold {@code gate} if it had no siblings. */
@@ -363,7 +367,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
         }
         // A status request ends a trace's messages, so its own holds and timers do not count towards the timeout.
         // The gate of a crashed owner does, since it stays held until the status shows the completion.
-        if (gateHolds.hasTracedHold()) {
+        if (gateHolds.hasTracedHold() || setup.holdsPastExpiry()) {
             sinceEffect.restart();
         }
         if (statusPolicy.isPollDue(sinceEffect)) {

@@ -7,6 +7,7 @@ import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.plan.HoldTimes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -53,7 +54,7 @@ final class Rendezvous {
     private @Nullable SharedRelease release;
 
     /**
-     * @param waitTime the longest timer of the workflows
+     * @param waitTime the longest wait of the workflows
      * @param isFirst whether no injection precedes this one
      */
     Rendezvous(
@@ -70,7 +71,11 @@ final class Rendezvous {
         this.clock = clock;
         fault = new SharedFault(
                 this.participants, participants.getFirst().getInjection().action(), times);
-        longApproachTime = times.getExpiryTime().plus(times.getHeartbeatTime()).plus(waitTime);
+        // A slow step can precede a later injection.
+        Duration gateHold = isFirst
+                ? times.getSettlementHold()
+                : Collections.max(List.of(times.getSettlementHold(), times.getLeaseBound()));
+        longApproachTime = gateHold.plus(times.getHeartbeatTime()).plus(waitTime);
         sinceProgress = new Stopwatch(clock);
         areAllSubmitted = !isFirst;
     }

@@ -92,7 +92,7 @@ final class Round implements CellListener, MessageInterceptor {
         experiments.forEach(experiment -> members.add(new Member(members.size(), experiment, cell, holds)));
         awaitsBackground = experiments.getFirst().precondition() == Precondition.SECOND_WORKFLOW;
         Duration waitTime = experiments.stream()
-                .map(experiment -> times.getWaitTime(experiment.workflow().waitKind()))
+                .map(experiment -> times.getLongestWait(experiment.workflow().waitKind()))
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         List<Injection> injections = experiments.getFirst().injections();

@@ -1,5 +1,6 @@
 package dev.effectcert.experiment.interpreter;
 
+import dev.effectcert.experiment.cell.api.Cell;
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
 import dev.effectcert.experiment.interpreter.state.Gate;
 import dev.effectcert.experiment.interpreter.state.Stopwatch;
@@ -21,14 +22,16 @@ final class Setup {
     private final BackgroundWorkflows background;
     private final int hostCount;
     private final List<Gate> settlingGates = new ArrayList<>();
+    private final Stopwatch sinceLatestEffect;
     private final boolean awaitsOutbox;
     private boolean isComplete;
 
-    Setup(Experiment experiment, boolean isTraced, HoldTimes times, BackgroundWorkflows background, int hostCount) {
+    Setup(Experiment experiment, boolean isTraced, HoldTimes times, BackgroundWorkflows background, Cell cell) {
         this.experiment = experiment;
         this.times = times;
         this.background = background;
-        this.hostCount = hostCount;
+        hostCount = cell.getHostCount();
+        sinceLatestEffect = new Stopwatch(cell.getRecorder());
         List<Injection> injections = experiment.injections();
         awaitsOutbox = experiment.precondition() == Precondition.NONE && needsEmptyOutbox(injections, isTraced);
         isComplete = !awaitsOutbox
@@ -73,6 +76,17 @@ final class Setup {
         }
     }
 
+    void observeEffect() {
+        sinceLatestEffect.restart();
+    }
+
+    /** Returns whether a gate is held only until the steps before it are settled, which can outlast {@code recoveryDeadline}. */
+    boolean holdsPastExpiry() {
+        return !isComplete
+                && experiment.precondition() == Precondition.SETTLED_STEP
+                && settlingGates.stream().anyMatch(gate -> gate.age().hasReached(times.getExpiryTime()));
+    }
+
     private boolean awaitsBranches() {
         return experiment.precondition() == Precondition.BRANCHES_AT_GATES;
     }
@@ -106,7 +120,9 @@ final class Setup {
         isComplete = awaitsOutbox
                 ? (effectCount >= gate.step() && sinceEffect.hasReached(times.getSettleTime()))
                         || gate.age().hasReached(times.getHeartbeatTime())
-                : gate.age().hasReached(times.getExpiryTime());
+                // With an outbox, the earlier steps can have their effects after this gate entry.
+                : gate.age().hasReached(times.getSettlementHold())
+                        && sinceLatestEffect.hasReached(times.getSettlementHold());
         return isComplete ? Optional.of(settlingGates.getLast()) : Optional.empty();
     }
 }

@@ -47,7 +47,7 @@ final class StatusPolicy {
                 .orElse(isTraced);
         boolean mayAbandon = injections.hasRefusedAttempt()
                 || (injections.countApplied() > 0 && guarantee == Guarantee.AT_MOST_ONCE);
-        Duration statusTimeout = isTraced ? waits.getProgressTimeout() : times.getHoldTimeout();
+        Duration statusTimeout = isTraced ? waits.getProgressTimeout() : waits.getStatusTimeout();
         boolean isStatusDue = workflow.hasLastEffect()
                 ? !awaitsMessage
                         || sinceEffect.hasReached(times.getReactionTime().multipliedBy(2))

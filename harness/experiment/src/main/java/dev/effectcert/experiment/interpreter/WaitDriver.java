@@ -8,6 +8,7 @@ import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.WaitKind;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ final class WaitDriver {
     }
 
     boolean isAtWaitPoint() {
-        return hasWaited(times.getExpiryTime());
+        return hasWaited(times.getWaitPointTime(kind));
     }
 
     /** A timer begins after the latest effect, and the next tick is due about a period after it. */
@@ -61,7 +62,22 @@ final class WaitDriver {
 
     /** Returns how long the workflow may show no progress. A recovery may start a timer again. */
     Duration getProgressTimeout() {
-        return times.getHoldTimeout().plus(times.getWaitTime(kind));
+        return times.getHoldTimeout().plus(times.getLongestWait(kind));
+    }
+
+    /** Returns for how long the wait itself will still keep the next step from its gate, or the workflow from its point. */
+    Duration getRemainingWait() {
+        boolean endsAtPoint = injections.hasLaterPoint(Point.WAIT) || injections.hasLaterPoint(Point.WAIT_END);
+        Duration wait = endsAtPoint
+                ? times.getLongestWait(kind)
+                : kind == WaitKind.TICK ? Duration.ZERO : times.getWaitTime(kind);
+        return hasWaited(wait) ? Duration.ZERO : hasEffect ? wait.minus(sinceFirstEffect.getElapsedTime()) : wait;
+    }
+
+    /** Returns how long after an effect the next one is overdue. */
+    Duration getStatusTimeout() {
+        return Collections.max(
+                List.of(times.getHoldTimeout(), times.getLongestWait(kind).plus(times.getExpiryTime())));
     }
 
     void advanceClient() {

@@ -38,20 +38,20 @@ class ActionsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "CRASH_HOST, crash 1",
-        "STOP_HOST, stop 1",
-        "PAUSE_HOST, pause 1",
-        "PARTITION_HOST, partition 1",
-        "RESTART_OTHER_HOST, crash 2",
-        "STOP_OTHER_HOST, stop 2",
-        "CRASH_SERVICES, crash services",
-        "WITHHOLD_ACK, withhold 1"
+        "CRASH_HOST, crash 1, 10000",
+        "STOP_HOST, stop 1, 10000",
+        "PAUSE_HOST, pause 1, 10000",
+        "PARTITION_HOST, partition 1, 10000",
+        "RESTART_OTHER_HOST, crash 2, 10000",
+        "STOP_OTHER_HOST, stop 2, 10000",
+        "CRASH_SERVICES, crash services, 10000",
+        "WITHHOLD_ACK, withhold 1, 4250"
     })
-    void shouldKeepProcessFaultUntilItsRelease(ActionKind action, String expectedCall) {
+    void shouldKeepProcessFaultUntilItsRelease(ActionKind action, String expectedCall, int expectedHoldMs) {
         FakeCell cell = new FakeCell(new Injection(EFFECT, action, Release.PAST_TIMEOUTS));
         cell.storeEffect(1, 0).isOpen = false;
 
-        cell.advanceClock(4240);
+        cell.advanceClock(expectedHoldMs - 10);
         assertThat(cell.calls).contains(expectedCall).doesNotContain("heal " + expectedCall);
         cell.advanceClock(10);
         assertThat(cell.calls).contains("heal " + expectedCall);
@@ -138,7 +138,7 @@ class ActionsTest {
         FakeCell cell = new FakeCell(new Injection(GATE, action, Release.PAST_TIMEOUTS));
 
         cell.enterGate(1, 0);
-        cell.advanceClock(4240);
+        cell.advanceClock(9990);
         assertThat(cell.calls)
                 .contains("shift %d by %d ms".formatted(host, expectedSkewMs))
                 .doesNotContain("shift " + host + " by 0 ms");
@@ -243,7 +243,7 @@ class ActionsTest {
         cell.advanceClock(10);
         cell.sendRequest(1, "poll");
         cell.sendRequest(2, "poll");
-        cell.advanceClock(4240);
+        cell.advanceClock(9990);
         assertThat(cell.releasedRounds).isEmpty();
 
         cell.advanceClock(10);
@@ -373,7 +373,9 @@ class ActionsTest {
                 new Injection(GATE, ActionKind.PAUSE_HOST, Release.PAST_TIMEOUTS));
 
         cell.enterGate(1, 0);
-        cell.advanceClock(6490);
+        cell.advanceClock(3000);
+        cell.enterGate(2, 0);
+        cell.advanceClock(3490);
         assertThat(cell.calls).doesNotContain("heal pause 1");
 
         cell.advanceClock(30);
@@ -423,7 +425,7 @@ class ActionsTest {
                 new Injection(Point.WAIT_END, ActionKind.CRASH_HOST, Release.PAST_TIMEOUTS));
 
         cell.storeEffect(1, 0);
-        cell.advanceClock(4990);
+        cell.advanceClock(10_740);
         assertThat(cell.calls).containsExactly("submit 0 to 0", "pause 0", "pause 2");
 
         cell.advanceClock(30);

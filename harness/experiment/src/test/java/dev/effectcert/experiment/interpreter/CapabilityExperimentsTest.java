@@ -62,7 +62,7 @@ class CapabilityExperimentsTest {
                 createCell(WaitKind.SIGNAL, new Injection(Point.WAIT, ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE));
         cell.storeEffect(0, 0);
 
-        cell.advanceClock(4240);
+        cell.advanceClock(9990);
         assertThat(cell.calls).containsExactly("submit 0 to 0");
         cell.advanceClock(20);
         assertThat(cell.calls).containsSubsequence("crash 0", "crash 1", "crash 2", "heal crash 0", "signal to 1");
@@ -74,7 +74,7 @@ class CapabilityExperimentsTest {
                 WaitKind.TICK,
                 new Injection(Point.atStep(Point.Kind.EFFECT, 0), ActionKind.PAUSE_HOST, Release.PAST_TIMEOUTS));
         List.of(3, 4, 5).forEach(tick -> cell.storeEffect(1, tick));
-        cell.advanceClock(5750);
+        cell.advanceClock(11_500);
         assertThat(cell.faults).map(HostFault::step).containsExactly(3);
 
         List.of(5, 8).forEach(tick -> cell.storeEffect(2, tick));

@@ -248,7 +248,7 @@ class InterpreterTest {
         cell.advanceClock(2500);
 
         Response successor = cell.enterGate(1, 0);
-        cell.advanceClock(4150);
+        cell.advanceClock(9900);
         assertThat(cell.heldMessages).isEmpty();
         assertThat(successor.state).isEqualTo("held");
 
@@ -323,7 +323,7 @@ class InterpreterTest {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.RESTART_OTHER_HOST, Release.AT_ONCE));
         Response owner = cell.enterGate(0, 0);
 
-        cell.advanceClock(4240);
+        cell.advanceClock(9990);
         assertThat(owner.state).isEqualTo("held");
         cell.advanceClock(10);
         assertThat(owner.state).isEqualTo("sent");
@@ -371,7 +371,7 @@ class InterpreterTest {
         cell.storeEffect(0, 1);
         cell.isCompleted = true;
 
-        assertThat(cell.advanceClock(4150)).isFalse();
+        assertThat(cell.advanceClock(9900)).isFalse();
         assertThat(gates).allMatch(gate -> gate.state.equals("held"));
         assertThat(cell.advanceClock(100)).isTrue();
         assertThat(gates).allMatch(gate -> gate.state.equals("sent"));

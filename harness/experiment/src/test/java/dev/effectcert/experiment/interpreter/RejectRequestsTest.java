@@ -33,7 +33,7 @@ class RejectRequestsTest {
     void shouldRejectTheEqualRequestsOfOneHostUntilTheRelease() {
         FakeCell cell = new FakeCell(new Injection(CLAIM, ActionKind.REJECT_EQUAL_REQUESTS, Release.PAST_TIMEOUTS));
         assertThat(cell.sendRequest(2, CLAIM_REQUEST)).isEqualTo(Decision.REJECT);
-        cell.advanceClock(4150);
+        cell.advanceClock(9900);
 
         assertThat(cell.sendRequest(2, CLAIM_REQUEST)).isEqualTo(Decision.REJECT);
         assertThat(cell.sendRequest(2, "renew")).isEqualTo(Decision.PASS);
@@ -42,7 +42,7 @@ class RejectRequestsTest {
         assertThat(cell.sendRequest(2, CLAIM_REQUEST)).isEqualTo(Decision.PASS);
         assertThat(cell.listEvents(RejectionsEnded.class))
                 .singleElement()
-                .matches(end -> "claim".equals(end.request()) && end.durationNs() >= 3_500_000_000L);
+                .matches(end -> "claim".equals(end.request()) && end.durationNs() >= 10_000_000_000L);
     }
 
     @Test
@@ -50,7 +50,7 @@ class RejectRequestsTest {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.REJECT_ALL_REQUESTS, Release.PAST_TIMEOUTS));
         cell.enterGate(1, 0);
 
-        cell.advanceClock(4750);
+        cell.advanceClock(10_500);
 
         assertThat(cell.listEvents(ActionInapplicable.class)).hasSize(1);
         assertThat(cell.listEvents(RejectionsEnded.class)).isEmpty();

@@ -543,7 +543,7 @@ class RoundTest {
         cell.enterGate(0, 2);
         cell.advanceClock(2300);
         cell.enterGate(1, 1);
-        cell.advanceClock(2250);
+        cell.advanceClock(8000);
 
         cell.enterGate(1, 3);
         cell.advanceClock(0);

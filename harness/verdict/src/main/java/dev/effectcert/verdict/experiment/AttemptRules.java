@@ -2,6 +2,8 @@ package dev.effectcert.verdict.experiment;
 
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
+import dev.effectcert.plan.HoldTimes;
 import java.util.List;
 
 /**
@@ -13,6 +15,21 @@ public final class AttemptRules {
 
     /** Returns {@code attempts}, which are some of those of {@code cell}, with the status that the rules leave them. */
     public static List<ExperimentAttempt> applyRules(CellEvidence cell, List<ExperimentAttempt> attempts) {
-        return SiblingRule.applyRule(cell, attempts);
+        return SiblingRule.applyRule(cell, checkPremises(cell, attempts));
+    }
+
+    /** The records must show the situation that the experiment claims to test. */
+    private static List<ExperimentAttempt> checkPremises(CellEvidence cell, List<ExperimentAttempt> attempts) {
+        HoldTimes times = new HoldTimes(cell.getPlan());
+        SettlementPremise settlement = new SettlementPremise(cell, attempts);
+        return attempts.stream()
+                .map(attempt -> attempt.status() != Status.LANDED
+                        ? attempt
+                        : new HoldPremise(times, new AttemptRecords(attempt))
+                                .findProblem()
+                                .or(() -> settlement.findProblem(attempt))
+                                .map(problem -> attempt.withStatus(Status.PREMISE_NOT_MET, problem))
+                                .orElse(attempt))
+                .toList();
     }
 }

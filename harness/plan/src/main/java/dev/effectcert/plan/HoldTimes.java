@@ -1,6 +1,7 @@
 package dev.effectcert.plan;
 
 import dev.effectcert.plan.experiment.WaitKind;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
 import java.util.Collections;
@@ -52,7 +53,7 @@ public record HoldTimes(Plan plan) {
     }
 
     /**
-     * Returns a time in which a lease expires, an ack times out, and a host reacts to that. A lease that is renewed halfway lasts
+     * Returns a time in which a lease of the declared length expires, an ack times out, and a host reacts to that. A lease that is renewed halfway lasts
      * twice {@code takeoverTimeout}, but none outlasts {@code recoveryDeadline}.
      */
     public Duration getExpiryTime() {
@@ -65,6 +66,43 @@ public record HoldTimes(Plan plan) {
                 takeoverTimeout.multipliedBy(2).plus(getSettleTime()),
                 getTimings().recoveryDeadline()));
         return Collections.max(List.of(expiry, wholeLease));
+    }
+
+    /**
+     * Returns a time that outlasts the real lease and the scan that finds it expired. The expiry time need not, since {@code takeoverTimeout}
+     * and {@code sessionTimeout} are only lower bounds.
+     */
+    public Duration getLeaseBound() {
+        boolean hasExpiry =
+                getTimings().takeoverTimeout() != null || getTimings().sessionTimeout() != null;
+        return hasExpiry ? getHoldTimeout() : getExpiryTime();
+    }
+
+    /**
+     * Returns the time after its effect in which the judge comes to regard a step as settled. That takes {@code takeoverTimeout}, or
+     * without one {@code recoveryDeadline}. Only effectively-once excuses a repeat of an unsettled step.
+     */
+    public Duration getSettlementHold() {
+        return plan.getManifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
+                        && getTimings().takeoverTimeout() == null
+                ? Collections.max(
+                        List.of(getExpiryTime(), getTimings().recoveryDeadline().plus(getReactionTime())))
+                : getExpiryTime();
+    }
+
+    /** Returns the age of the first effect at the point in a wait. That step is then settled, and an unrenewed lease on the wait has ended. */
+    public Duration getWaitPointTime(@Nullable WaitKind kind) {
+        return switch (kind) {
+            case null -> Duration.ZERO;
+            case SHORT_TIMER -> Duration.ZERO;
+            case TICK -> getSettlementHold();
+            case SIGNAL, LONG_TIMER -> Collections.max(List.of(getSettlementHold(), getLeaseBound()));
+        };
+    }
+
+    /** Returns the longer of the wait time and the time until the point in that wait. */
+    public Duration getLongestWait(@Nullable WaitKind kind) {
+        return Collections.max(List.of(getWaitTime(kind), getWaitPointTime(kind)));
     }
 
     /** Returns the expiry time, or a quarter of {@code stepTimeout} if that is shorter. */
@@ -92,7 +130,7 @@ public record HoldTimes(Plan plan) {
             case SIGNAL -> Duration.ZERO;
             case SHORT_TIMER -> getReactionTime();
             // The judge allows a timer to be one reaction time early.
-            case LONG_TIMER -> getExpiryTime().plus(getReactionTime().multipliedBy(2));
+            case LONG_TIMER -> getWaitPointTime(kind).plus(getReactionTime().multipliedBy(2));
             case TICK -> TickPeriods.choosePeriod(getTimings());
         };
     }

@@ -1,0 +1,6 @@
+# Defects that show only if an experiment establishes its premise, and their correct twins.
+engines:
+  - {engine: "reference:effectively-once-ignored-checkpoints", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/crash-after-settled-step.json}
+  - {engine: "reference:effectively-once-no-takeover", outcome: pass, experiment: experiments/crash-after-settled-step.json}
+  - {engine: "reference:effectively-once-heartbeats-end-on-error", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/rejected-heartbeat.json}
+  - {engine: "reference:effectively-once-understated-lease", outcome: pass, experiment: experiments/rejected-heartbeat.json}

@@ -1,0 +1,41 @@
+package dev.effectcert.verdict.experiment;
+
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.ExperimentEvent.InjectionEvent;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.timeline.Recorded;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Looks up the records of one attempt. */
+record AttemptRecords(ExperimentAttempt attempt) {
+    <E extends Event> Stream<Recorded<E>> streamEvents(Class<E> type) {
+        return attempt.records().stream()
+                .filter(record -> type.isInstance(record.event()))
+                .map(record -> new Recorded<>(record.id(), record.timeNs(), type.cast(record.event())));
+    }
+
+    Optional<EvidenceRecord> findProgress(Class<? extends InjectionEvent> type, int injection) {
+        return attempt.records().stream()
+                .filter(record -> type.isInstance(record.event())
+                        && type.cast(record.event()).injection() == injection)
+                .findFirst();
+    }
+
+    /** The attempt must have landed. */
+    PlannedWorkflow getTestedWorkflow() {
+        return streamEvents(WorkflowDeclared.class)
+                .findFirst()
+                .orElseThrow()
+                .event()
+                .workflow();
+    }
+
+    boolean isTestedStep(int step) {
+        PlannedWorkflow workflow = getTestedWorkflow();
+        return step >= workflow.firstStep() && step < workflow.firstStep() + workflow.stepCount();
+    }
+}
