@@ -93,8 +93,9 @@ final class CheckCommand implements Callable<Integer> {
                     CheckCommand::printResult);
             hasFailed = result.hasFailed();
             result.declaration()
-                    .ifPresent(
-                            text -> System.out.print("\nThese values agree with the measurements:\n" + text.indent(2)));
+                    .ifPresent(text -> System.out.print(
+                            "\nNo measurement contradicts these values. Only the engine's configuration can confirm them:\n"
+                                    + text.indent(2)));
             printUploadRefusal(manifestFile);
             if (hasFailed && hasSandbox && result.declaration().isEmpty()) {
                 System.out.print(SANDBOX_NOTE);

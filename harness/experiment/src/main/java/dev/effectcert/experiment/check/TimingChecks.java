@@ -114,7 +114,8 @@ final class TimingChecks {
         }
         HeldStep step = holdStep();
         // A lease ends after a pause as it did after the crash, but the next scan for it may be further off.
-        Duration timeout = declared.recoveryDeadline().plus(crashTakeover.sinceFault());
+        Duration timeout =
+                getRecoveryTimeout(!manifest.hasConnectionOwnership()).plus(crashTakeover.sinceFault());
         Optional<Recovery> takeover = observeUnderFault(step, process -> {
             try {
                 requireCondition(process.pauseProcess(), "A host did not stop on SIGSTOP.");

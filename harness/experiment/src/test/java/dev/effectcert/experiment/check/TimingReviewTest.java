@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
@@ -21,13 +22,13 @@ class TimingReviewTest {
     @CsvSource(delimiter = '|', textBlock = """
             # ownership | takeoverTimeout | after a crash | after a pause | problem | declaration
             lease      | 2s | 3000  | 3100  |                             | takeoverTimeout: 2s
-            lease      | 5s | 3000  | 3100  | takeoverTimeout is 5s       | takeoverTimeout: 1.5s
-            lease      |    | 3000  | 3100  | is not declared             | takeoverTimeout: 1.5s
-            lease      | 2s | 30000 | 31000 | recoveryDeadline is 10s     | recoveryDeadline: 1m
+            lease      | 5s | 3000  | 3100  | takeoverTimeout is 5s       | takeoverTimeout: FILL_IN
+            lease      |    | 3000  | 3100  | is not declared             | takeoverTimeout: FILL_IN
+            lease      | 2s | 30000 | 31000 | recoveryDeadline is 10s     | recoveryDeadline: FILL_IN
             lease      | 2s | 50    |       | is ownership: connection    | ownership: connection
             connection | 2s | 50    |       |                             | ownership: connection
-            connection | 2s | 3000  | 3100  | is ownership: lease         | ownership: lease
-            lease      | 2s |       |       | No host took over           | timings: recoveryDeadline
+            connection | 2s | 3000  | 3100  | is ownership: lease         | ownership: lease timings: takeoverTimeout: FILL_IN
+            lease      | 2s |       |       | No host took over           | takeoverTimeout: FILL_IN # omit it
             lease      |    |       |       |                             | timings: recoveryDeadline
             """)
     void shouldCorrectOnlyTheContradictedTiming(
@@ -48,9 +49,34 @@ class TimingReviewTest {
             assertThat(review.drainProblems()).singleElement().asString().contains(expectedProblem);
         }
         assertThat(review.formatDeclaration()).containsIgnoringWhitespaces(expectedDeclaration);
-        TimingReview corrected = createReview(review.formatDeclaration());
+        // The team fills in the values of its engine's configuration.
+        TimingReview corrected = createReview(review.formatDeclaration()
+                .replaceAll("takeoverTimeout: FILL_IN # omit.*", "")
+                .replace("takeoverTimeout: FILL_IN", "takeoverTimeout: 2s")
+                .replace("recoveryDeadline: FILL_IN", "recoveryDeadline: 1m"));
         reviewTakeovers(corrected, crashTakeoverMs, pauseTakeoverMs);
         assertThat(corrected.drainProblems()).isEmpty();
+    }
+
+    /** The lease is 3 s, and the engine scans for expired ones every 15 s. */
+    @Test
+    void shouldPrintNoLeaseThatIsDerivedFromTheTimeToATakeover() throws IOException {
+        TimingReview review = createReview(formatDeclaration("lease", null).replace("10s", "25s"));
+
+        reviewTakeovers(review, 13_000, 14_000);
+
+        assertThat(review.formatDeclaration())
+                .contains("takeoverTimeout: FILL_IN # the lease less its renewal interval, at most 13.1s");
+        assertThatThrownBy(() -> createReview(review.formatDeclaration())).hasMessageContaining("takeoverTimeout");
+    }
+
+    @Test
+    void shouldKeepAStepTimeoutThatWasTooLongToBeSeen() throws IOException {
+        TimingReview review = createReview(formatDeclaration("lease", "2s").replace("{", "{stepTimeout: 5m, "));
+
+        review.reviewCrash(null);
+
+        assertThat(review.formatDeclaration()).contains("stepTimeout: 5m");
     }
 
     @Test
@@ -66,8 +92,8 @@ class TimingReviewTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'', 1, 2s", "'sessionTimeout: 3s,', 0, 3s", "'sessionTimeout: 8s,', 1, 2s"})
-    void shouldDeriveTheSessionTimeoutIfTheServiceDisconnectsAPausedOwner(
+    @CsvSource({"'', 1, FILL_IN", "'sessionTimeout: 3s,', 0, 3s", "'sessionTimeout: 8s,', 1, FILL_IN"})
+    void shouldAskForTheSessionTimeoutIfTheServiceDisconnectsAPausedOwner(
             String setting, int expectedProblemCount, String expectedTimeout) throws IOException {
         TimingReview review = createReview(formatDeclaration("connection", "2s").replace("{", "{" + setting + " "));
 
@@ -91,7 +117,14 @@ class TimingReviewTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"980, true, 1s", "1400, true, 1s", "490, true, 0.5s", "4020, true, 4s", "4020, false, 1s"})
+    @CsvSource({
+        "980, true, 1s",
+        "1400, true, 1s",
+        "490, true, 0.5s",
+        "4020, true, 4s",
+        "4020, false, 1s",
+        "800, false, FILL_IN"
+    })
     void shouldCorrectAckTimeoutUnlessABackoffExplainsTheWait(
             int waitMs, boolean hasDisconnected, String expectedTimeout) throws IOException {
         TimingReview review = createReview(formatDeclaration("lease", "2s"));
@@ -99,7 +132,7 @@ class TimingReviewTest {
         review.reviewAckWait(Duration.ofMillis(waitMs), hasDisconnected);
 
         assertThat(review.drainProblems()).hasSize(expectedTimeout.equals("1s") ? 0 : 1);
-        assertThat(review.formatDeclaration()).contains("ackTimeout: " + expectedTimeout + "\n");
+        assertThat(review.formatDeclaration()).containsPattern("ackTimeout: " + expectedTimeout + "\\s");
     }
 
     private static void reviewTakeovers(TimingReview review, @Nullable Integer crashMs, @Nullable Integer pauseMs) {
