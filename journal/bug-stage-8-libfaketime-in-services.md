@@ -10,6 +10,6 @@ with or without libc's allocator preloaded.
 **Fix.** Skews have a cell kind of their own, in which only hosts load the library. Falling back to that after a failed start would have cost a whole `startTimeout`.
 The jumps still need the services' clocks, so on MongoDB the certificate lists them as not covered.
 
-**Test.** `ClockCellTest` replays a skew on an engine whose store refuses to start with a preloaded library.
+**Test.** The variant `host-clock-lease-unshiftable-store`, whose store refuses to start with a preloaded library, is `blocked` as `undeclared-setting`.
 
 **Cost.** One more cell in a run.

@@ -127,6 +127,12 @@ public final class Service extends Supervisor {
         recorder.recordEvent(new ServiceReady(getName()));
     }
 
+    /** Is known before the first start. */
+    @Override
+    public String getProcessName() {
+        return processName;
+    }
+
     @Override
     protected void onExit(int incarnation, int exitCode, boolean requested) {
         if (!requested) {
