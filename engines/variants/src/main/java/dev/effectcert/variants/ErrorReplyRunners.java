@@ -1,9 +1,13 @@
 package dev.effectcert.variants;
 
+import dev.effectcert.protocol.Workflow;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.store.Delivery;
 import dev.effectcert.reference.store.Snapshot;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Effectively-once runners that react to an error reply to the write that records a step's completion. */
@@ -37,6 +41,30 @@ final class ErrorReplyRunners {
         @Override
         void handleError(Snapshot snapshot, int stepIndex) {
             runAndSend(snapshot.workflow(), stepIndex);
+        }
+    }
+
+    /** Restarts all of the host's workers after the error of one, without waiting for the others' bodies to end. */
+    static final class RestartWorkers extends ErrorAwareRunner {
+        private final Map<Thread, Runnable> runningSteps = new ConcurrentHashMap<>();
+
+        RestartWorkers(HostContext context) {
+            super(context);
+        }
+
+        @Override
+        protected Delivery runBody(Workflow workflow, int stepIndex) {
+            runningSteps.put(Thread.currentThread(), () -> runAndSend(workflow, stepIndex));
+            try {
+                return super.runBody(workflow, stepIndex);
+            } finally {
+                runningSteps.remove(Thread.currentThread());
+            }
+        }
+
+        @Override
+        void handleError(Snapshot snapshot, int stepIndex) {
+            List.copyOf(runningSteps.values()).forEach(Thread::startVirtualThread);
         }
     }
 

@@ -10,8 +10,6 @@ import dev.effectcert.variants.PushStore.Entry;
 import dev.effectcert.variants.PushStore.Lookup;
 import dev.effectcert.variants.PushStore.Progress;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -19,24 +17,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
  * A member of the pushing engine's server. The member that creates a workflow drives it: it calls one host after another for each
- * step, until a call succeeds. A call that has been silent for {@link #CALL_TIMEOUT} has failed.
+ * step, until a call succeeds.
  */
 public final class PushServer {
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration HEDGING_DELAY = Duration.ofSeconds(3);
 
     private final Defect defect;
     private final int memberIndex = Integer.parseInt(System.getenv(EnvironmentVariables.MEMBER_INDEX));
-    private final List<String> hostIps =
-            List.of(System.getenv(EnvironmentVariables.HOST_IPS).split(","));
     private final List<String> storeAddress =
             List.of("127.0.0.1:" + System.getenv(EnvironmentVariables.getServicePortName("store")));
-    private final AtomicInteger callCount = new AtomicInteger();
+    private final PushCaller caller = new PushCaller();
     private final Set<String> drivenWorkflows = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -102,35 +96,18 @@ public final class PushServer {
         if (defect == Defect.HEDGED_CALL) {
             threads.execute(() -> {
                 Threads.sleep(HEDGING_DELAY);
-                var _ = isComplete.get() || tryCall(call);
+                var _ = isComplete.get() || caller.tryCall(call);
             });
         }
-        while (!tryCall(call)) {
+        while (!caller.tryCall(call)) {
             Threads.sleep(JsonHttp.RETRY_DELAY);
             if (defect == Defect.DOUBLE_RETRY) {
                 threads.execute(() -> {
-                    var _ = tryCall(call);
+                    var _ = caller.tryCall(call);
                 });
             }
         }
         isComplete.set(true);
-    }
-
-    /** Returns whether the next host has run the step. */
-    private boolean tryCall(Call call) {
-        String address =
-                hostIps.get(Math.floorMod(callCount.incrementAndGet(), hostIps.size())) + ":" + PushHost.CALL_PORT;
-        HttpURLConnection connection = null;
-        try {
-            connection = JsonHttp.sendRequest(address, PushHost.CALL_PATH, call, CALL_TIMEOUT);
-            return new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
-                    .endsWith(PushHost.SUCCESS);
-        } catch (IOException _) {
-            if (connection != null) {
-                connection.disconnect();
-            }
-            return false;
-        }
     }
 
     private <T> T callStore(String path, Object request, Class<T> responseType) {

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** The durable state of the pushing engine: each workflow, the member that drives it, and its progress. */
 public final class PushStore {
     private static final String LOG_FILE = "workflows.jsonl";
+    private static final Duration LEADER_LEASE = Duration.ofSeconds(2);
 
     private final Map<String, Entry> entries = new HashMap<>();
     private final FileOutputStream log;
+    private int leader = -1;
+    private int term;
+    private long renewalNs;
 
     record Entry(Workflow workflow, int owner, int completedStepCount) {
         boolean isCompleted() {
@@ -35,6 +40,9 @@ public final class PushStore {
     record Progress(String workflowId, int completedStepCount) {}
 
     record Lookup(boolean exists, boolean isCompleted) {}
+
+    /** {@code term} grows with each new leader. Only the leader gets the {@code unfinished} workflows. */
+    record Leadership(int leader, int term, List<Entry> unfinished) {}
 
     /** One line of the log, which has exactly one of the two. */
     record Change(@Nullable Entry entry, @Nullable Progress progress) {}
@@ -66,6 +74,7 @@ public final class PushStore {
                 server, "/advance", Progress.class, progress -> store.commitChange(new Change(null, progress)));
         JsonHttp.addRoute(server, "/lookup", String.class, store::lookUpWorkflow);
         JsonHttp.addRoute(server, "/owned", Integer.class, store::listOwned);
+        JsonHttp.addRoute(server, "/lead", Integer.class, store::requestLeadership);
         server.start();
     }
 
@@ -83,6 +92,21 @@ public final class PushStore {
 
     private synchronized List<Entry> listOwned(int owner) {
         return entries.values().stream().filter(entry -> entry.owner() == owner).toList();
+    }
+
+    private synchronized Leadership requestLeadership(int member) {
+        if (member != leader && (leader < 0 || System.nanoTime() - renewalNs > LEADER_LEASE.toNanos())) {
+            leader = member;
+            term++;
+        }
+        if (member != leader) {
+            return new Leadership(leader, term, List.of());
+        }
+        renewalNs = System.nanoTime();
+        return new Leadership(
+                leader,
+                term,
+                entries.values().stream().filter(entry -> !entry.isCompleted()).toList());
     }
 
     private synchronized boolean commitChange(Change change) {

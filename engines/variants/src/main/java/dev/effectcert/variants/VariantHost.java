@@ -99,6 +99,16 @@ public final class VariantHost {
             Map.entry("rerun-after-error", ErrorReplyRunners.RerunAtOnce::new),
             Map.entry("rerun-on-stop", context -> new ErrorReplyRunners.RerunOnStop(context, /* readsBack= */ false)),
             Map.entry("read-back", context -> new ErrorReplyRunners.RerunOnStop(context, /* readsBack= */ true)),
+            Map.entry("restart-workers", ErrorReplyRunners.RestartWorkers::new),
+            Map.entry("unread-checkpoint", context -> new RecoveryReads(context, /* repeatsFailedRead= */ false)),
+            Map.entry("reread-checkpoint", context -> new RecoveryReads(context, /* repeatsFailedRead= */ true)),
+            Map.entry(
+                    "late-notification", context -> new NotifiedParent(context, /* ignoresLateNotification= */ false)),
+            Map.entry(
+                    "ignored-notification",
+                    context -> new NotifiedParent(context, /* ignoresLateNotification= */ true)),
+            Map.entry("stale-sweep", context -> new OrphanSweep(context, /* rereadsProcesses= */ false)),
+            Map.entry("ordered-sweep", context -> new OrphanSweep(context, /* rereadsProcesses= */ true)),
             Map.entry("rerun-after-close", ReceiverDefects.RerunAfterClose::new),
             Map.entry("stale-start-time", context -> new StartTimeScan(context, /* resetsStartTime= */ false)),
             Map.entry("reset-start-time", context -> new StartTimeScan(context, /* resetsStartTime= */ true)),

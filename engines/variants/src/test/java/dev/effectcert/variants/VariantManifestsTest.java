@@ -56,7 +56,8 @@ class VariantManifestsTest {
                 .filter(name -> !name.endsWith("-4m") && !name.endsWith("-1m") && !name.endsWith("paged-recovery"))
                 .forEach(name -> expected.add("reference:" + name));
         try (Stream<Path> files = Files.list(Path.of("selftest/expectations"))) {
-            assertThat(files.flatMap(file -> YamlFiles.readTree(file).findValuesAsText("engine").stream()))
+            assertThat(files.flatMap(file -> YamlFiles.readTree(file).findValuesAsText("engine").stream())
+                            .distinct())
                     .containsExactlyInAnyOrderElementsOf(expected);
         }
     }

@@ -5,6 +5,7 @@ import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.MemberEnumerator;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
 import dev.effectcert.registry.RunRegistration;
@@ -60,6 +61,8 @@ final class ScheduledRuns {
                 .map(ServiceSpec::startTimeout)
                 .reduce(manifest.host().startTimeout(), Duration::plus)
                 .plus(plan.getProgressTimeout().plus(plan.getOverrunTime()).multipliedBy(PROGRESS_TIMEOUTS_PER_STALL))
+                .plus(plan.getLiveOwnerHold()
+                        .multipliedBy(manifest.hasSeveralMembers() ? 2L * MemberEnumerator.MAX_LATER_PAUSE_COUNT : 0))
                 .plus(plan.getDrainDeadline())
                 .plus(plan.getTotalQuiet());
     }

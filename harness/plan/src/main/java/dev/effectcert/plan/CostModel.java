@@ -1,5 +1,6 @@
 package dev.effectcert.plan;
 
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
@@ -90,7 +91,7 @@ final class CostModel {
 
     private double computeHold(Injection injection) {
         if (injection.action().hitsMembers()) {
-            return deadlineSeconds;
+            return injection.action() == ActionKind.PAUSE_RECOVERED_MEMBER ? 2 * deadlineSeconds : deadlineSeconds;
         }
         return switch (injection.release()) {
             case RECOVERY_DEADLINE -> deadlineSeconds;

@@ -45,7 +45,7 @@ class BudgetedSelectionTest {
     @Test
     void shouldSelectTheSameExperimentsInEveryProcess() {
         assertThat(Sha256.digestBytes(Json.encode(SELECTED)))
-                .isEqualTo("sha256:4e3155a588566c9f59dc0ef266f1a350ac777d8835d6a0a4c25ac53f0d33863e");
+                .isEqualTo("sha256:f688450072ebe2688d44095c65761f483bef3516799d8f236c48c1f05b10393a");
     }
 
     @Test

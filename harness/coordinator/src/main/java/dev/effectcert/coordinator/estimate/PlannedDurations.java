@@ -136,7 +136,8 @@ final class PlannedDurations {
     private double estimateHold(Injection injection) {
         Point.Kind point = injection.point().kind();
         return switch (injection.release()) {
-            case RECOVERY_DEADLINE, LAST_RETRY -> holdTimeout;
+            case RECOVERY_DEADLINE, LAST_RETRY ->
+                (injection.action() == ActionKind.PAUSE_RECOVERED_MEMBER ? 2 : 1) * holdTimeout;
             case NEXT_POINT -> 0;
             case BELOW_STEP_TIMEOUT -> toSeconds(times.getHoldBelowStepTimeout());
             case PAST_TIMEOUTS -> point == Point.Kind.GATE ? expiry + leaseBound : leaseBound;

@@ -225,6 +225,7 @@ final class AttemptEvaluator {
                     CRASH_SYNCING_SERVICES,
                     CRASH_MEMBER,
                     PAUSE_MEMBER,
+                    PAUSE_RECOVERED_MEMBER,
                     ISOLATE_MEMBER,
                     HOLD_MEMBER_LINKS,
                     CRASH_UNREPLICATED_MEMBER,

@@ -64,6 +64,12 @@ public final class Actions {
             case CRASH_SERVICES -> new ProcessFault(cell.crashServices(step));
             case CRASH_MEMBER -> MemberFaults.applyToMember(Fault.Kind.CRASH, injection, context);
             case PAUSE_MEMBER -> MemberFaults.applyToMember(Fault.Kind.PAUSE, injection, context);
+            // A correct service needs to tolerate only one failed member at a time.
+            case PAUSE_RECOVERED_MEMBER ->
+                new DelayedAction(
+                        context.startStopwatch(),
+                        context.times().getTimings().recoveryDeadline(),
+                        () -> MemberFaults.applyToMember(Fault.Kind.PAUSE, injection, context));
             case ISOLATE_MEMBER ->
                 MemberFaults.requireLinks(
                         cell, () -> MemberFaults.applyToMember(Fault.Kind.PARTITION, injection, context));

@@ -77,6 +77,7 @@ final class ActionCatalog {
             // MemberEnumerator lists these.
             case CRASH_MEMBER,
                     PAUSE_MEMBER,
+                    PAUSE_RECOVERED_MEMBER,
                     ISOLATE_MEMBER,
                     HOLD_MEMBER_LINKS,
                     CRASH_UNREPLICATED_MEMBER,

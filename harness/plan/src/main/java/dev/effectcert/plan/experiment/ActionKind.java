@@ -36,6 +36,7 @@ public enum ActionKind {
     CRASH_SYNCING_SERVICES("crash the services, after holding their syncs"),
     CRASH_MEMBER("crash the serving member"),
     PAUSE_MEMBER("pause the serving member"),
+    PAUSE_RECOVERED_MEMBER("let the members recover, and pause the serving member"),
     ISOLATE_MEMBER("isolate the serving member from the other members"),
     HOLD_MEMBER_LINKS("hold the links between members"),
     CRASH_UNREPLICATED_MEMBER("crash the serving member, after holding the links between members"),
@@ -87,7 +88,7 @@ public enum ActionKind {
     /** Returns whether the action hits one member of a service, or the links between members. */
     public boolean hitsMembers() {
         return switch (this) {
-            case CRASH_MEMBER, PAUSE_MEMBER, ISOLATE_MEMBER, HOLD_MEMBER_LINKS -> true;
+            case CRASH_MEMBER, PAUSE_MEMBER, PAUSE_RECOVERED_MEMBER, ISOLATE_MEMBER, HOLD_MEMBER_LINKS -> true;
             default -> crashesAfterHold();
         };
     }

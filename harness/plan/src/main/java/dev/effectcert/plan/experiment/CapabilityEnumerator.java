@@ -36,7 +36,12 @@ final class CapabilityEnumerator {
     static List<Experiment> listExperiments(Manifest manifest, Trace trace, boolean isRequired) {
         Stream<Experiment> candidates = trace.base().equals(ChildEnumerator.CONTINUED_BASE)
                 ? ChildEnumerator.streamContinuationFaults(manifest, trace)
-                : Stream.concat(streamSequences(new ActionCatalog(manifest), trace), streamLateRetries(trace))
+                : Stream.of(
+                                streamSequences(new ActionCatalog(manifest), trace),
+                                streamLateRetries(trace),
+                                streamDeliveryFaults(manifest, trace.base()),
+                                streamFailovers(manifest, trace.base().workflow()))
+                        .flatMap(sequences -> sequences)
                         .map(trace.base()::withInjections);
         Stream<Experiment> experiments = candidates
                 .filter(experiment -> isRequired
@@ -89,6 +94,31 @@ final class CapabilityEnumerator {
                         .map(CapabilityEnumerator::releaseByTime)
                         .map(List::of);
         };
+    }
+
+    /** The step that a retry, a timer or a signal has started may be stored in another way than a plain one, until its ack. */
+    private static Stream<List<Injection>> streamDeliveryFaults(Manifest manifest, Experiment base) {
+        WaitKind waitKind = base.workflow().waitKind();
+        Point effect = Point.atStep(Kind.EFFECT, 1);
+        return Stream.of(
+                        new Injection(Point.atStep(Kind.ATTEMPT, 1), ActionKind.ANSWER_UNAVAILABLE, Release.AT_ONCE),
+                        new Injection(effect, ActionKind.WITHHOLD_ACK, Release.PAST_TIMEOUTS),
+                        Enumerator.createCrash(manifest, effect))
+                .filter(_ -> base.equals(FAILED_BODY) || waitKind == WaitKind.LONG_TIMER || waitKind == WaitKind.SIGNAL)
+                .map(fault -> Stream.concat(base.injections().stream(), Stream.of(fault))
+                        .toList());
+    }
+
+    /** After a failover in a wait, both the old and the new leader may end that wait. */
+    private static Stream<List<Injection>> streamFailovers(Manifest manifest, WorkflowShape workflow) {
+        boolean hasLongWait =
+                workflow.hasChild() || (workflow.waitKind() != null && workflow.waitKind() != WaitKind.SHORT_TIMER);
+        Point point = workflow.hasChild() ? ChildEnumerator.GATE : Point.WAIT;
+        return Stream.of(
+                        new Injection(point, ActionKind.CRASH_MEMBER, Release.AT_ONCE),
+                        new Injection(point, ActionKind.PAUSE_MEMBER, Release.RECOVERY_DEADLINE))
+                .filter(_ -> hasLongWait && manifest.hasSeveralMembers())
+                .map(List::of);
     }
 
     private static Stream<List<Injection>> streamLateRetries(Trace trace) {

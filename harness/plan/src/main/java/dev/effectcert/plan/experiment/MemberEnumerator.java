@@ -19,11 +19,16 @@ import static dev.effectcert.plan.experiment.WorkflowShape.TWO_STEPS;
 import dev.effectcert.plan.experiment.Point.Kind;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.protocol.manifest.ServiceSpec;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The faults of single members of the services, and of the links between members. A pass needs all of them. */
-final class MemberEnumerator {
+public final class MemberEnumerator {
+    /** The most pauses that follow the first one of an experiment. Each takes twice {@code recoveryDeadline}. */
+    public static final int MAX_LATER_PAUSE_COUNT = 6;
+
     private static final Point FIRST_GATE = Point.atStep(Kind.GATE, 0);
     private static final Point FIRST_EFFECT = Point.atStep(Kind.EFFECT, 0);
     private static final Point SECOND_GATE = Point.atStep(Kind.GATE, 1);
@@ -43,6 +48,9 @@ final class MemberEnumerator {
                         NodeId.listMembers(manifest).stream().flatMap(MemberEnumerator::streamNamedFaults),
                         streamTakeovers(manifest),
                         streamStalePrimaries(),
+                        manifest.services().stream()
+                                .filter(service -> service.countMembers() > 1)
+                                .map(MemberEnumerator::createLeaderReturn),
                         Stream.of(createSlowFailover()))
                 .flatMap(experiments -> experiments)
                 .toList();
@@ -84,6 +92,24 @@ final class MemberEnumerator {
     private static Experiment createSlowFailover() {
         Injection failover = new Injection(SECOND_GATE, ActionKind.FAIL_OVER_UNREPLICATED_MEMBER, COMPLETION);
         return new Experiment(TWO_STEPS, Precondition.SETTLED_STEP, List.of(failover));
+    }
+
+    /**
+     * The first pause leaves the leader with a workflow that another member completes. The later ones pass the leadership on until it
+     * returns. That takes one round among two members, and among more it is up to their election.
+     */
+    private static Experiment createLeaderReturn(ServiceSpec service) {
+        int memberCount = service.countMembers();
+        Stream<Injection> laterPauses = IntStream.range(0, memberCount == 2 ? 2 : MAX_LATER_PAUSE_COUNT)
+                .mapToObj(index -> new Injection(
+                        Point.COMPLETION,
+                        ActionKind.PAUSE_RECOVERED_MEMBER,
+                        RECOVERY_DEADLINE,
+                        NodeId.ofMember(service.name(), index % memberCount)));
+        return createExperiment(
+                TWO_STEPS,
+                Stream.concat(Stream.of(new Injection(FIRST_GATE, PAUSE_MEMBER, COMPLETION)), laterPauses)
+                        .toArray(Injection[]::new));
     }
 
     /** A successor that reads from a lagging replica misses a claim, or the checkpoint of a settled step. */

@@ -122,6 +122,7 @@ class EnumeratorTest {
                         ActionKind.NO_FAULT,
                         ActionKind.CRASH_MEMBER,
                         ActionKind.PAUSE_MEMBER,
+                        ActionKind.PAUSE_RECOVERED_MEMBER,
                         ActionKind.ISOLATE_MEMBER,
                         ActionKind.HOLD_MEMBER_LINKS,
                         ActionKind.CRASH_UNREPLICATED_MEMBER,

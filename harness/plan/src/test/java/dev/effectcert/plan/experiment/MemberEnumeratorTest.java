@@ -60,12 +60,21 @@ class MemberEnumeratorTest {
     void shouldRequireFaultsOfEveryMemberByName() throws IOException {
         assertThat(listFaults(REPLICATED_STORE))
                 .filteredOn(fault -> NodeId.ofMember("store", 2).equals(fault.member()))
+                .filteredOn(fault -> !fault.point().equals(Point.COMPLETION))
                 .extracting(Injection::describeAction)
                 .containsExactlyInAnyOrder(
                         "crash member 2 of store",
                         "crash member 2 of store for longer than a lease",
                         "pause member 2 of store for longer than a lease",
                         "isolate member 2 of store from the other members for longer than a lease");
+    }
+
+    @Test
+    void shouldPauseEveryMemberTwiceAfterAFailoverSoThatTheFirstLeaderReturns() throws IOException {
+        assertThat(listFaults(REPLICATED_STORE))
+                .filteredOn(fault -> fault.action() == ActionKind.PAUSE_RECOVERED_MEMBER)
+                .map(fault -> fault.member().index())
+                .containsExactly(0, 1, 2, 0, 1, 2);
     }
 
     @ParameterizedTest

@@ -1,0 +1,16 @@
+# The correct twin of pushing-stale-cache: a new leader reads each workflow from the store.
+name: pushing-elected
+guarantee: effectively-once
+assignment: server
+files: [jvm.args, host.args, target/variants.jar, target/lib]
+timings: {takeoverTimeout: 1.5s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 2.5s, sessionTimeout: 1.5s}
+host:
+  command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.PushHost]
+  executors: 16
+services:
+  - name: store
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.PushStore]
+  - name: server
+    replicas: 2
+    command: ["${EFFECTCERT_JAVA}", "@jvm.args", "@host.args", dev.effectcert.variants.ElectedPushServer]
+    claimLink: true

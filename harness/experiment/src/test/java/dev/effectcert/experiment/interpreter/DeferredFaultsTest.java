@@ -1,0 +1,55 @@
+package dev.effectcert.experiment.interpreter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
+import dev.effectcert.plan.topology.NodeId;
+import org.junit.jupiter.api.Test;
+
+class DeferredFaultsTest {
+    private final FakeCell scanCell = new FakeCell(
+            Precondition.LATE_SUBMISSION,
+            new Injection(
+                    new Point(Point.Kind.REPLY, 0, "scan", Point.Filter.ANY),
+                    ActionKind.PAUSE_HOST,
+                    Release.SUCCESSOR_AT_GATE),
+            new Injection(Point.PREVIOUS_FAULT, ActionKind.CRASH_ALL_HOSTS, Release.AT_ONCE),
+            new Injection(Point.atStep(Point.Kind.GATE, 0), ActionKind.HOLD_STEP, Release.PAST_TIMEOUTS));
+
+    @Test
+    void shouldSubmitOnlyAfterTheScanIsInterruptedAndTheOtherHostsHaveCrashed() {
+        scanCell.advanceClock(5000);
+        assertThat(scanCell.calls).isEmpty();
+
+        scanCell.sendReply(2, "scan");
+        scanCell.advanceClock(200);
+        assertThat(scanCell.calls).containsSubsequence("pause 2", "crash 0", "crash 1", "submit 0 to 0");
+    }
+
+    @Test
+    void shouldRunTheWorkflowWithoutFaultsIfTheScanDoesNotCome() {
+        scanCell.advanceClock(10_100);
+        scanCell.sendReply(2, "scan");
+        scanCell.advanceClock(200);
+
+        assertThat(scanCell.calls).containsOnly("submit 0 to 0", "status");
+    }
+
+    @Test
+    void shouldPauseAFurtherMemberOnlyAfterTheRecoveryDeadline() {
+        FakeCell cell = new FakeCell(new Injection(
+                Point.SUBMISSION,
+                ActionKind.PAUSE_RECOVERED_MEMBER,
+                Release.RECOVERY_DEADLINE,
+                NodeId.ofMember("store", 1)));
+
+        cell.advanceClock(9900);
+        assertThat(cell.calls).isEmpty();
+        cell.advanceClock(200);
+        assertThat(cell.calls).startsWith("PAUSE of member 1");
+    }
+}
