@@ -101,6 +101,61 @@ class ClaimBoundTest {
                 .assertRepeat(expected);
     }
 
+    /** Host B answers a status request, and then waits in polls of 1 s. The last of them ends just before its executions. */
+    @ParameterizedTest
+    @CsvSource({"false, UNJUSTIFIED_REPEAT", "true, UNDETERMINED_REPEAT"})
+    void shouldSuspectAnEarlierPollOfASuccessorOnlyIfItsReplyNamedTheWorkflow(boolean isNamed, Reason expected) {
+        StepScript script = showIdsInControls(scriptStep())
+                .sendEffect(A, "first", 10)
+                .injectFault(Fault.Kind.CRASH, A, 20, 9000)
+                .holdAtGate(B, "second", 4030, 4030)
+                .sendEffect(B, "second", 4031)
+                .holdAtGate(B, "third", 4035, 4035)
+                .sendEffect(B, "third", 4036);
+        nameWorkflow(script, B, 15, 0);
+        for (long startMs = 25; startMs < 4000; startMs += 1001) {
+            SimulatedCounterexamplesTest.addLongPoll(script, B, startMs, startMs + 1000);
+        }
+        if (isNamed) {
+            nameWorkflow(script, B, 1025, 1000);
+        }
+        script.assertRepeat(expected);
+    }
+
+    /** Host A loses the step in a partition. Its next poll is answered after 3 s, and it starts that execution 9 s later. */
+    @ParameterizedTest
+    @CsvSource({"false, , UNJUSTIFIED_REPEAT", "true, , UNDETERMINED_REPEAT", "false, true, UNDETERMINED_REPEAT"})
+    void shouldNotFailAPrefetcherWhoseSecondGrantWasAnsweredLate(
+            boolean isNamed, Boolean claimsAhead, Reason expected) {
+        StepScript script = History.create(
+                        RepeatScripts.changeManifest(fields -> fields.put("claimsAhead", claimsAhead)))
+                .scriptLoadStep();
+        SimulatedCounterexamplesTest.addLongPoll(showIdsInControls(script), A, 3260, 6280)
+                .holdAtGate(A, "first", 50, 60)
+                .sendEffect(A, "first", 70)
+                .partitionHost(A, SERVICES, 75, 3250)
+                .holdAtGate(B, "third", 6000, 6000)
+                .sendEffect(B, "third", 6010)
+                .holdAtGate(A, "second", 15_000, 15_000)
+                .sendEffect(A, "second", 15_010);
+        nameWorkflow(script, A, 40, 0);
+        if (isNamed) {
+            nameWorkflow(script, A, 6280, 3020);
+        }
+        script.assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, UNJUSTIFIED_REPEAT", "1400, UNDETERMINED_REPEAT"})
+    void shouldNameTheTakeoverTimeoutThatAnEarlyTakeoverContradicts(long successorMs, Reason expected) {
+        Finding finding =
+                scriptRepeat(successorMs).injectFault(PAUSE, A, 20, 3000).getRepeat();
+        assertThat(finding.reason()).isEqualTo(expected);
+        assertThat(finding.message())
+                .contains((successorMs - 20) + " ms after the owner was cut off", "timings.takeoverTimeout");
+        assertThat(scriptRepeat(successorMs).getRepeat().message()).doesNotContain("takeoverTimeout");
+    }
+
     private static StepScript submitWorkflow(StepScript script, long timeMs) {
         PlannedWorkflow workflow = script.history.plan.getWorkflowOfStep(script.step);
         script.history.removeEvents(WorkflowSubmitted.class, event -> event.workflow() == workflow.index());

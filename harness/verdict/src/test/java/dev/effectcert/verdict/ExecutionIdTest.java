@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
+import dev.effectcert.evidence.event.DeliveryEvent.AckOutcome;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
@@ -45,6 +46,24 @@ class ExecutionIdTest {
     @Test
     void shouldAcceptARetryOfAHeldGateEntry() {
         runBody(script.holdAtGate(A, "first", 10, 20), A, "first", 30).assertReasons(STABLE_IDENTITY);
+    }
+
+    @Test
+    void shouldBlockTwoBodiesWhoseGatesOpenTogether() {
+        enterGateTwice().sendEffect(A, "first", 30, 31).assertReasons(STABLE_IDENTITY, EXECUTION_ID_REUSED);
+    }
+
+    @Test
+    void shouldAcceptARetriedGateEntryWhoseBodyRetriesItsEffect() {
+        enterGateTwice()
+                .sendEffect(A, "first", 30)
+                .delayAck(A, AckOutcome.WITHHELD, 30, 1030)
+                .sendEffect(A, "first", 1040)
+                .assertReasons(STABLE_IDENTITY);
+    }
+
+    private StepScript enterGateTwice() {
+        return script.holdAtGate(A, "first", 10, 20).holdAtGate(A, "first", 11, 20);
     }
 
     @Test

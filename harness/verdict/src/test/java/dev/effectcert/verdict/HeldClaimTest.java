@@ -4,11 +4,13 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionRecorded;
 import dev.effectcert.evidence.event.ExperimentEvent.BatchStarted;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.LinkEvent.ClaimRaced;
 import dev.effectcert.evidence.event.LinkEvent.ClaimState;
+import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import java.util.List;
@@ -62,5 +64,21 @@ class HeldClaimTest {
     @Test
     void shouldDoubtAHostThatCanHaveClaimedByAnotherRequestAndThenStalled() {
         scriptHeldMessage("claim", true, 2600).stallHost(A, 10, 12_010).assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldNotFailAHostThatCanHaveRecoveredTheStepByAnotherRequest() {
+        scriptHeldMessage("claim", true, 2600)
+                .injectFault(Fault.Kind.CRASH, History.C, 1, 3000)
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+        StepScript script = scriptHeldMessage("claim", true, 2600);
+        script.addEvent(1, new GateEntered(script.step, History.C, "unsent")).assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldFailALateClaimWhoseHoldPrecededEveryOtherFault() {
+        scriptHeldMessage("claim", true, 2600)
+                .injectFault(Fault.Kind.CRASH, History.C, 100, 3000)
+                .assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 }

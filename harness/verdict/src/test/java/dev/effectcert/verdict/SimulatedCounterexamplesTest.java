@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Minimal forms of the histories in which the lease simulator found a wrong verdict, each beside its broken twin. */
 class SimulatedCounterexamplesTest {
     /** The long poll also waits through the quiet window, which identifies it. */
-    private static StepScript addLongPoll(StepScript script, Sender sender, long startMs, long endMs) {
+    static StepScript addLongPoll(StepScript script, Sender sender, long startMs, long endMs) {
         return script.delayService(sender, "poll", startMs, endMs, endMs - startMs)
                 .delayService(C, "poll", SEAL_MS - 6001, SEAL_MS - 1, 6000);
     }

@@ -13,6 +13,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeclared;
 import dev.effectcert.evidence.event.WorkflowEvent.SignalSent;
@@ -274,5 +275,24 @@ class StepTriggerTest {
         runTwice(scriptWait(WaitKind.SIGNAL, manifest), DUE_MS + 3000, B, DUE_MS + 2100)
                 .injectFault(Fault.Kind.PAUSE, A, DUE_MS - 20, DUE_MS + 2990)
                 .assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    /** The scripted tick is due at 6 s, and the one before it at 5 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, 4500, EXPLAINED_REPEAT",
+        ", 4500, UNDECLARED_SETTING",
+        "true, 3400, UNJUSTIFIED_REPEAT",
+        ", 3400, UNJUSTIFIED_REPEAT"
+    })
+    void shouldLetAHoldExcuseNoTickThatIsDueALeaseAfterItsEnd(Boolean claimsAhead, long endMs, Reason expected) {
+        History history = History.createWithWait(
+                RepeatScripts.changeManifest(fields -> fields.put("claimsAhead", claimsAhead)), WaitKind.TICK);
+        StepScript script = history.scriptLoadStep();
+        int workflow = history.plan.getWorkflowOfStep(script.step).index();
+        script.addEvent(-10, new ScheduleDeclared(workflow, History.readClockNs(0, 5000), TimeUnit.SECONDS.toNanos(1)))
+                .addEvent(
+                        endMs, new MessageHeld(A, "renew", true, true, 0, false, TimeUnit.MILLISECONDS.toNanos(3300)));
+        runTwice(script, DUE_MS + 10, B, DUE_MS + 13).assertRepeat(expected);
     }
 }

@@ -17,14 +17,17 @@ public sealed interface WorkflowEvent extends Event {
 
     /**
      * A link of the host carried its first message that contains the workflow's id, or the first after a silence of the
-     * stall threshold. If an engine's claims show that id,
+     * stall threshold, or one whose {@code requestAgeNs} reaches that threshold. If an engine's claims show that id,
      * none by this host began earlier than {@code requestAgeNs} before the first record. Of several records the earliest
      * bound applies. The engine's traffic can contain any text, so {@code workflow} need not exist.
      *
      * @param requestAgeNs 0 for a request; for a reply, the age of its request; for a push or an unframed reply, the
      *     time since the host's previous message on that connection
      */
-    record WorkflowNamed(int workflow, Sender sender, long requestAgeNs) implements WorkflowEvent {}
+    record WorkflowNamed(int workflow, Sender sender, long requestAgeNs) implements WorkflowEvent {
+        /** For one sender and workflow, a further message is not recorded merely for its {@code requestAgeNs}. */
+        public static final int MAX_SLOW_REPLIES = 8;
+    }
 
     /** The agent stopped waiting for the workflow. A later {@link WorkflowCompleted} supersedes this. */
     record WorkflowTimedOut(int workflow, String lastResponse) implements WorkflowEvent {}

@@ -9,7 +9,7 @@ import java.time.Duration;
 
 /**
  * Records the earliest time at which one incarnation can have claimed each workflow, and each later message that names it
- * after a silence. Confined to its event loop.
+ * after a silence or a long wait. Confined to its event loop.
  */
 final class ClaimBounds {
     /** Bounds the evidence of a periodic scan that names every workflow. */
@@ -24,6 +24,7 @@ final class ClaimBounds {
         long boundNs = Long.MAX_VALUE;
         long lastMessageNs;
         int recordCount;
+        int slowReplyCount;
     }
 
     ClaimBounds(Sender sender, Recorder recorder, Duration silence) {
@@ -40,8 +41,11 @@ final class ClaimBounds {
         WorkflowIdPeriod period = workflowIdPeriods.computeIfAbsent((int) workflow, _ -> new WorkflowIdPeriod());
         long nowNs = recorder.getTimeNs();
         boolean endsSilence = boundNs - period.lastMessageNs >= silenceNs && period.recordCount <= MAX_SILENCES;
-        if (boundNs < period.boundNs || endsSilence) {
-            period.recordCount++;
+        boolean movesBound = boundNs < period.boundNs || endsSilence;
+        boolean isSlowReply = nowNs - boundNs >= silenceNs && period.slowReplyCount < WorkflowNamed.MAX_SLOW_REPLIES;
+        if (movesBound || isSlowReply) {
+            period.recordCount += movesBound ? 1 : 0;
+            period.slowReplyCount += isSlowReply ? 1 : 0;
             recorder.recordEvent(new WorkflowNamed((int) workflow, sender, nowNs - boundNs));
         }
         period.boundNs = Math.min(period.boundNs, boundNs);

@@ -1,35 +1,32 @@
 package dev.effectcert.proxy.monitor;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import java.time.Duration;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ClaimBoundsTest {
-    private final FakeRecorder recorder = new FakeRecorder();
-    private final ClaimBounds bounds = new ClaimBounds(new Sender(0, 1), recorder, Duration.ofNanos(500));
-
-    private void nameWorkflow(long timeNs) {
-        recorder.timeNs = timeNs;
-        bounds.noteMessage(7, timeNs);
-    }
+    private static final Sender HOST = new Sender(0, 1);
 
     @Test
-    void shouldRecordAMessageAgainOnlyAfterASilence() {
-        LongStream.of(10, 400, 800, 1200).forEach(this::nameWorkflow);
-        assertThat(recorder.events).hasSize(1);
+    void shouldRecordALimitedNumberOfSlowRepliesThatEndNoSilence() {
+        FakeRecorder recorder = new FakeRecorder();
+        ClaimBounds bounds = new ClaimBounds(HOST, recorder, Duration.ofSeconds(1));
+        bounds.noteMessage(7, 0);
+        recorder.events.clear();
 
-        nameWorkflow(1700);
-        assertThat(recorder.events).hasSize(2);
-    }
+        for (int poll = 0; poll < 2 * WorkflowNamed.MAX_SLOW_REPLIES; poll++) {
+            long requestNs = recorder.timeNs;
+            recorder.timeNs += SECONDS.toNanos(2);
+            bounds.noteMessage(7, requestNs);
+        }
 
-    @Test
-    void shouldLimitTheRecordsOfAPeriodicScan() {
-        LongStream.range(0, 100).forEach(scan -> nameWorkflow(1000 * scan));
-
-        assertThat(recorder.events).hasSize(9);
+        assertThat(recorder.events)
+                .hasSize(WorkflowNamed.MAX_SLOW_REPLIES)
+                .containsOnly(new WorkflowNamed(7, HOST, SECONDS.toNanos(2)));
     }
 }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Finds an execution id that names more than one run of a body, under which a repeat would count as a retry. */
@@ -68,7 +69,21 @@ final class ExecutionIdChecker implements Checker {
         boolean wasHeld = step.findGateOpening(id).isPresent();
         return sender.equals(previous.event().sender())
                 && !hasSentBetween
+                && !hasSentTwice(step, entry)
                 && (wasHeld || HostActivity.isInterrupted(history, sender, step.getStep(), previous, entry));
+    }
+
+    /** One body has no cause to send again after an ack, but two that leave their gates together each send once. */
+    private boolean hasSentTwice(StepRecords step, Recorded<GateEntered> entry) {
+        Sender sender = entry.event().sender();
+        Set<RecordId> unacknowledged = step.indexAckAnomalies().keySet();
+        List<Recorded<Attempt>> attempts = step.listAttempts(entry.event().executionId()).stream()
+                .filter(attempt -> attempt.event().sender().equals(sender) && !unacknowledged.contains(attempt.id()))
+                .limit(2)
+                .toList();
+        return attempts.size() == 2
+                && !HostActivity.isInterrupted(
+                        history, sender, step.getStep(), attempts.getFirst(), attempts.getLast());
     }
 
     private static Optional<Finding> findLogicalIdUse(StepRecords step) {

@@ -8,7 +8,6 @@ import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.facts.Certainty;
-import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.match.Matcher;
@@ -19,9 +18,7 @@ import dev.effectcert.verdict.model.Match;
 import dev.effectcert.verdict.model.Premises;
 import dev.effectcert.verdict.model.Setting;
 import dev.effectcert.verdict.text.Messages;
-import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Recorded;
-import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -33,14 +30,14 @@ public final class RepeatClassifier {
     private static final int MAX_NAMED_EFFECTS = 16;
 
     private final RunHistory history;
-    private final EngineTimeouts timeouts;
+    private final TimingHints hints;
     private final EngineTraits traits;
     private final Premises provenPremises;
     private final Premises possiblePremises;
 
     public RepeatClassifier(RunHistory history) {
         this.history = history;
-        timeouts = EngineTimeouts.fromPlan(history.plan());
+        hints = new TimingHints(history, EngineTimeouts.fromPlan(history.plan()));
         provenPremises = Premises.createProven(history.plan());
         possiblePremises = Premises.createPossible(history.plan());
         traits = history.run().manifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
@@ -129,7 +126,8 @@ public final class RepeatClassifier {
         return createFinding(
                 step,
                 match.labNoise().isPresent() ? Reason.REPEAT_DURING_LAB_NOISE : Reason.UNDETERMINED_REPEAT,
-                "and no loss is proven to lie between their claims, but " + match.formatDescription(Certainty.POSSIBLE),
+                "and no loss is proven to lie between their claims, but " + match.formatDescription(Certainty.POSSIBLE)
+                        + hints.formatEarlyTakeover(step),
                 match.listRecords());
     }
 
@@ -143,40 +141,8 @@ public final class RepeatClassifier {
                 (completion.isPresent() ? "one of them after the workflow was reported complete, " : "")
                         + "with more repeats than executions that were lost before them"
                         + (lossCount > 0 ? ", which were at most " + lossCount : "")
-                        + (looksLikeStepTimeout(step)
-                                ? "; its owner was still in the step's body, so declare timings.stepTimeout if the engine runs a slow step again by design"
-                                : ""),
+                        + hints.formatStepTimeout(step) + hints.formatEarlyTakeover(step),
                 completion.stream().map(Recorded::id).toList());
-    }
-
-    /** Returns whether an undisturbed owner had been at its gate for {@code takeoverTimeout} when the next execution began. */
-    private boolean looksLikeStepTimeout(StepRecords step) {
-        Clocks clocks = history.clocks();
-        return timeouts.stepNs() == TimeRange.INFINITY_NS
-                && step.getExecutions().stream()
-                        .limit(MAX_NAMED_EFFECTS)
-                        .filter(owner -> owner.start().event() instanceof GateEntered && !hasFaultInBody(owner))
-                        .anyMatch(owner -> step.getExecutions().stream()
-                                .filter(other -> !other.equals(owner))
-                                .map(Execution::start)
-                                .min(Comparator.comparingLong(start -> clocks.estimateTimeNs(
-                                        start, owner.start().getAgent())))
-                                .filter(next ->
-                                        clocks.isBefore(next, owner.attempts().getFirst()))
-                                .filter(next -> clocks.measureElapsed(owner.start(), next)
-                                                        .maxNs()
-                                                + timeouts.stallNs()
-                                        >= timeouts.takeoverNs())
-                                .isPresent());
-    }
-
-    private boolean hasFaultInBody(Execution execution) {
-        Recorded<Attempt> attempt = execution.attempts().getFirst();
-        return history.processFacts()
-                .streamForHost(attempt.event().sender().host(), attempt.getAgent())
-                .anyMatch(fault -> !fault.kind().isNoise()
-                        && fault.period()
-                                .overlapsRange(new TimeRange(execution.start().timeNs(), attempt.timeNs())));
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.timeline.TimeRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -51,6 +52,15 @@ public final class ClaimBounds {
     public LongStream streamArrivalsNs(PlannedWorkflow workflow, Sender sender) {
         LongArrayList bounds = boundsByWorkflow[workflow.index()];
         return streamIndexes(bounds, sender).mapToLong(index -> bounds.getLong(index + 2));
+    }
+
+    /** Lists, for each message that came at least {@code minAgeNs} after its request, the period between the two. */
+    public List<TimeRange> listSlowReplies(PlannedWorkflow workflow, Sender sender, long minAgeNs) {
+        LongArrayList bounds = boundsByWorkflow[workflow.index()];
+        return streamIndexes(bounds, sender)
+                .mapToObj(index -> new TimeRange(bounds.getLong(index + 1), bounds.getLong(index + 2)))
+                .filter(wait -> wait.getLengthNs() >= minAgeNs)
+                .toList();
     }
 
     private static IntStream streamIndexes(LongArrayList bounds, Sender sender) {

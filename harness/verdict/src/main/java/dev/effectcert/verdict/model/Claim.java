@@ -20,6 +20,7 @@ import java.util.List;
  *     they can be that execution's
  * @param longPolls those of the executor from {@code earliestNs} to its start, and the periods in which a grant can
  *     have been on its way to the executor without a request
+ * @param earliestLossNs a disturbance that ended before this cannot have cost the executor the step
  */
 record Claim(
         long earliestNs,
@@ -30,11 +31,21 @@ record Claim(
         long workflowLeaseNs,
         long dependencyNs,
         List<Fact> heldMessages,
-        List<Fact> longPolls) {
+        List<Fact> longPolls,
+        PollReplies pollReplies,
+        long earliestLossNs) {
 
     /** Returns whether the executor was the first to send the previous step. */
     boolean continuesWorkflow() {
         return -TimeRange.INFINITY_NS < dependencyNs && dependencyNs <= earliestNs;
+    }
+
+    /** Returns the end of the long poll of which {@code part} is a part. */
+    long findReplyNs(Fact part) {
+        return longPolls.stream()
+                .filter(poll -> poll.records().equals(part.records()))
+                .mapToLong(Fact::getEndNs)
+                .reduce(part.getEndNs(), Math::max);
     }
 
     /** Returns whether the store could grant a step at {@code timeNs} without any further request of the executor. */

@@ -7,16 +7,20 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.facts.Tolerances;
+import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Bounds a claim by the messages and executions that must have preceded it. Each bound is minus infinity if there is none. */
-record ClaimOrder(RunHistory history, PlannedWorkflow workflow, Premises premises, GateEntries gateEntries) {
+record ClaimOrder(
+        RunHistory history, StepRecords step, PlannedWorkflow workflow, Premises premises, GateEntries gateEntries) {
     /**
      * Returns the held request that was the claim of the execution that began at {@code startNs}. The store saw it only on
      * its release, so the hold cost the executor nothing.
@@ -25,7 +29,7 @@ record ClaimOrder(RunHistory history, PlannedWorkflow workflow, Premises premise
      * @param finishedNs when the workflow was complete or a dependent step had begun. The races show only that this request
      *     refuses a step that a rival holds on a dispatch, so an earlier release may have confirmed an earlier claim
      */
-    Optional<Fact> findHeldClaim(List<Fact> facts, long claimableNs, long finishedNs, long startNs) {
+    Optional<Fact> findHeldClaim(List<Fact> facts, long submissionNs, long claimableNs, long finishedNs, long startNs) {
         // A host can claim one branch or tick, and start it only once it has claimed the next.
         if (workflow.branched() || workflow.isSchedule()) {
             return Optional.empty();
@@ -39,7 +43,32 @@ record ClaimOrder(RunHistory history, PlannedWorkflow workflow, Premises premise
                         history.log().getRecords(), hold.records().getFirst(), workflow.index()))
                 // Another delay can have held a claim that the host had made by another request.
                 .filter(hold -> premises.needsProof() || !isStartDelayed(facts, hold, startNs))
+                .filter(hold -> premises.needsProof() || !mayBeInRecovery(hold, submissionNs))
                 .max(Comparator.comparingLong(Fact::getEndNs));
+    }
+
+    /** The races see no recovery, which can claim by another request, and send the request of {@code hold} afterwards. */
+    private boolean mayBeInRecovery(Fact hold, long submissionNs) {
+        Stream<Recorded<?>> starts =
+                Stream.concat(step.getExecutions().stream().map(Execution::start), gateEntries.unsent().stream());
+        return starts.anyMatch(start ->
+                        history.clocks().convertTime(start, hold.agent()).minNs() < hold.getStartNs())
+                || history.incarnations().listAll().stream()
+                        .flatMap(sender -> history.processFacts()
+                                .streamForHost(
+                                        sender.host(), history.incarnations().getAgent(sender)))
+                        .anyMatch(fault -> mayStartRecovery(fault, hold, submissionNs));
+    }
+
+    /** The held messages of a batch begin together, and none of them displaces an owner before a renewal is due. */
+    private boolean mayStartRecovery(Fact fault, Fact hold, long submissionNs) {
+        TimeRange period = history.clocks().convertRange(fault.period(), fault.agent(), hold.agent());
+        long delayNs = fault.kind().isHeldMessage()
+                ? Tolerances.getRenewalIntervalNs(premises.timeouts().takeoverNs())
+                : 0;
+        return !fault.kind().isNoise()
+                && submissionNs <= period.maxNs()
+                && period.minNs() + delayNs < hold.getStartNs();
     }
 
     private static boolean isStartDelayed(List<Fact> facts, Fact hold, long startNs) {

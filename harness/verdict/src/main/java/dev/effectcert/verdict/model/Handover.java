@@ -116,8 +116,10 @@ record Handover(
 
     /** A loss that waits for the owner's own gate to open says nothing about how late the owner was. */
     private long findReleaseNs(Loss loss) {
-        long releaseNs =
-                Math.max(needsProof() ? claimNs : loss.timeNs(), loss.cause().getEndNs());
+        Fact cause = loss.cause();
+        long releaseNs = cause.kind() == Kind.LONG_POLL
+                ? owner.claim().findReplyNs(cause)
+                : Math.max(needsProof() ? claimNs : loss.timeNs(), cause.getEndNs());
         return Math.max(releaseNs, owner.claim().dueNs());
     }
 

@@ -28,7 +28,8 @@ final class LateRenewalRule {
         long firstExpiryNs = handover.claimNs() + timeoutNs;
         long requiredNs = Tolerances.getRecordedShareNs(Tolerances.getRenewalIntervalNs(timeoutNs));
         Stream<Loss> grantExpiries = streamLateGrants(handover, timeoutNs)
-                .flatMap(poll -> streamExpiries(handover, List.of(poll), firstExpiryNs, requiredNs));
+                .flatMap(poll -> streamExpiries(
+                        handover, List.of(poll), findEarliestGrantNs(handover, poll) + timeoutNs, requiredNs));
         // The request that failed before the gate can have been a renewal.
         Stream<Loss> failedRenewals = owner.streamFacts(Kind.SURVIVED_RESET)
                 .filter(reset -> handover.claimNs() <= reset.getEndNs())
@@ -59,6 +60,21 @@ final class LateRenewalRule {
         return owner.claim().longPolls().stream()
                 .map(poll -> poll.withPeriod(poll.period().intersectRange(unseen)))
                 .filter(poll -> poll.period().getLengthNs() >= Tolerances.getRenewalIntervalNs(timeoutNs));
+    }
+
+    /** A grant follows its request. A poll that ends beside another is recorded late, but has an earlier record of its start. */
+    private static long findEarliestGrantNs(Handover handover, Fact poll) {
+        if (poll.kind() != Kind.LONG_POLL) {
+            return handover.claimNs();
+        }
+        long requestNs = handover.owner().claim().longPolls().stream()
+                .filter(other -> other.getStartNs() < poll.getStartNs() && poll.getStartNs() < other.getEndNs())
+                .mapToLong(Fact::getStartNs)
+                .reduce(poll.getStartNs(), Math::min);
+        return Math.max(
+                handover.claimNs(),
+                Math.max(requestNs, poll.getStartNs() - handover.timeouts().stallNs())
+                        - handover.timeouts().getRecordDelayNs());
     }
 
     /**

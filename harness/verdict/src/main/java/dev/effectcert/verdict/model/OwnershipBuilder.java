@@ -47,7 +47,7 @@ final class OwnershipBuilder {
         workflow = history.plan().getWorkflowOfStep(step.getStep());
         selector = new FactSelector(history, step, premises);
         wait = new StepWait(history, step, premises);
-        claimOrder = new ClaimOrder(history, workflow, premises, gateEntries);
+        claimOrder = new ClaimOrder(history, step, workflow, premises, gateEntries);
     }
 
     /**
@@ -69,6 +69,10 @@ final class OwnershipBuilder {
                 .mapToLong(bound -> selectStartNs(bound, agent))
                 .min()
                 .orElse(-TimeRange.INFINITY_NS);
+        long submissionNs = history.log()
+                .findSubmission(workflow)
+                .map(submission -> selectStartNs(submission, agent))
+                .orElse(-TimeRange.INFINITY_NS);
         TimeRange lifetime = history.incarnations().getLifetime(executor);
         long dueNs = wait.findDueNs(openingNs, agent);
         long dueBoundNs = premises.claimsAhead() ? -TimeRange.INFINITY_NS : dueNs;
@@ -78,7 +82,7 @@ final class OwnershipBuilder {
         List<Fact> facts = selector.selectFacts(executor, agent, claimableNs, activity, attempts);
         boolean hasRunBefore = hasRunBefore(executor, start);
         Optional<Fact> heldClaim = claimOrder
-                .findHeldClaim(facts, claimableNs, findFinishNs(agent), startNs)
+                .findHeldClaim(facts, submissionNs, claimableNs, findFinishNs(agent), startNs)
                 .filter(_ -> activity.hasAttempts());
         heldClaim.ifPresent(facts::remove);
         List<Fact> heldMessages =
@@ -105,10 +109,6 @@ final class OwnershipBuilder {
         List<Fact> longPolls = new ArrayList<>(history.linkFacts().listLongPolls(executor, claimableNs, startNs));
         longPolls.addAll(peerHolds);
         selector.streamPushPeriods(executor, facts).forEach(longPolls::add);
-        long submissionNs = history.log()
-                .findSubmission(workflow)
-                .map(submission -> selectStartNs(submission, agent))
-                .orElse(-TimeRange.INFINITY_NS);
         // A poll can be much older than the grant that its reply reports.
         long workflowLeaseNs = premises.needsProof()
                 ? history.claimBounds().findArrivalNs(workflow, executor)
@@ -124,7 +124,9 @@ final class OwnershipBuilder {
                 hasSentEveryDependency(executor) ? workflowLeaseNs : TimeRange.INFINITY_NS,
                 dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,
                 hasRunBefore ? List.of() : heldMessages,
-                longPolls);
+                longPolls,
+                PollReplies.fromHistory(history, step, executor, namesWorkflows),
+                dueNs - wait.findMaxLeadNs());
         return new Ownership(executor, agent, claim, activity, createDeadlines(lifetime, agent), facts);
     }
 

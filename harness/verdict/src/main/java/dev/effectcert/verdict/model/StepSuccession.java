@@ -2,6 +2,7 @@ package dev.effectcert.verdict.model;
 
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Tolerances;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.match.Matcher;
@@ -135,11 +136,18 @@ final class StepSuccession implements Matcher.Succession<Ownership, Chain> {
                 .flatMap(rule -> rule.apply(handover))
                 .filter(loss ->
                         loss.timeNs() <= limitNs && earlierLosses.stream().noneMatch(loss::isUsedUpBy))
-                // A late start leaves doubt, unless that process is to lose a second execution to no new disturbance.
+                .filter(loss -> owner.claim().earliestLossNs() <= loss.cause().getEndNs())
                 .filter(loss -> handover.startsInTime(loss, outboxDelayNs)
-                        || (handover.mayStartLate(loss)
-                                && earlierLosses.stream().noneMatch(loss::lacksOwnDisturbance)))
+                        || (handover.mayStartLate(loss) && mayEndLateExecution(owner, loss, earlierLosses)))
                 .toList();
+    }
+
+    /** A late start leaves doubt, unless that process is to lose a second execution to no new disturbance. */
+    private static boolean mayEndLateExecution(Ownership owner, Loss loss, List<Loss> earlierLosses) {
+        boolean lacksOwnDisturbance = earlierLosses.stream().anyMatch(loss::lacksOwnDisturbance);
+        return loss.cause().kind() == Fact.Kind.LONG_POLL
+                ? owner.claim().pollReplies().mayHaveGranted(loss.cause(), lacksOwnDisturbance)
+                : !lacksOwnDisturbance;
     }
 
     /** Returns false if nothing at all has touched {@code owner}. */

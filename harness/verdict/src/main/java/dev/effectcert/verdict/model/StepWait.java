@@ -32,7 +32,10 @@ final class StepWait {
     /** A fault is recorded before it is applied, so a signal that follows that record can still have preceded it. */
     private final long signalMarginNs;
 
+    private final long settlementNs;
+
     StepWait(RunHistory history, StepRecords step, Premises premises) {
+        settlementNs = premises.timeouts().getSettlementNs();
         this.history = history;
         this.step = step;
         certainty = premises.certainty();
@@ -64,6 +67,18 @@ final class StepWait {
         return streamDueTimesNs(openingNs, agent)
                 .filter(dueNs -> dueNs <= firstStartNs)
                 .reduce(-TimeRange.INFINITY_NS, Math::max);
+    }
+
+    /**
+     * Returns how long before the step is due a disturbance can have ended, and still have cost its executor a claim. An owner that
+     * claims ahead may have the next tick, or those of one lease. It has learned of its loss before any later one.
+     */
+    long findMaxLeadNs() {
+        return workflow.isSchedule()
+                ? streamFirstEvent(ScheduleDeclared.class)
+                        .mapToLong(schedule -> schedule.event().periodNs())
+                        .reduce(settlementNs, Math::max)
+                : TimeRange.INFINITY_NS;
     }
 
     /** Of two executors of the previous step, either can have been displaced by the other's completion. */

@@ -151,16 +151,16 @@ class LeaseSimulationTest {
 
         List<Outcome> outcomes = listOutcomesBesideAFault();
 
-        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(452);
-        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(186);
+        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(456);
+        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(180);
         assertThat(histories.stream()
                         .filter(history -> history.isCorrectEngine() && history.getOutcome() != Outcome.PASS))
-                .hasSizeLessThanOrEqualTo(260);
+                .hasSizeLessThanOrEqualTo(261);
         assertThat(histories.stream()
                         .filter(history ->
                                 history.hasViolationWith(Exposure.NOISE) && history.getOutcome() == Outcome.FAIL)
                         .count())
-                .isGreaterThanOrEqualTo(406);
+                .isGreaterThanOrEqualTo(412);
     }
 
     /** Such a violation leaves the records of a permitted repeat. */

@@ -32,6 +32,11 @@ final class LossGuard {
         failedGrants.add(grant);
     }
 
+    /** A retry that was acknowledged ends the failure. */
+    void noteAck(Grant grant) {
+        failedGrants.remove(grant);
+    }
+
     /** Returns whether the defect may replace the execution of {@code grant}, which the twin then gives up. */
     boolean permitReplacement(Grant grant) {
         if (!isEnabled) {

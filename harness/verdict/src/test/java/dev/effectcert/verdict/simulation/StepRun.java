@@ -125,6 +125,8 @@ final class StepRun {
             }
             if (!isAcked || worker.isStopping()) {
                 context.guard().noteFailure(grant);
+            } else {
+                context.guard().noteAck(grant);
             }
             if (!isAcked) {
                 handleFailure(design.attemptFailurePolicy(), () -> sendDelivery(delivery));

@@ -60,7 +60,8 @@ class TwinTest {
     @Test
     void shouldHaveATwinForAPassingViolationOfEachGuardedMutation() {
         assertThat(LongStream.of(
-                                12, 123, 138, 383, 570, 782, 1922, 1984, 2029, 3442, 3715, 6469, 8100, 9406, 9432, 9688)
+                                12, 123, 138, 570, 782, 1922, 1984, 2029, 2484, 3442, 3715, 6469, 8100, 9406, 9432,
+                                9688)
                         .mapToObj(TwinPair::judgePair))
                 .allMatch(pair -> pair.hasHiddenViolation() && pair.mutant().getOutcome() == Outcome.PASS)
                 .map(pair -> pair.mutant().design().mutation())
