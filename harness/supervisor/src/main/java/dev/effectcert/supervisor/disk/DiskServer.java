@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.function.IORunnable;
 
 /**
@@ -13,14 +12,12 @@ import org.apache.commons.io.function.IORunnable;
  *
  * <pre>
  * attach BACKING_DIRECTORY PID DESCRIPTOR PERMISSIONS USER_ID GROUP_ID    returns the index of the new disk
- * sync|flush|hold|release INDEX
+ * sync|hold|release INDEX
  * held INDEX                                                              returns whether a sync waits
  * drop INDEX                                                              returns the fields of a DiskLoss
  * </pre>
  */
 public final class DiskServer {
-    private static final long POLL_INTERVAL_NS = 2_000_000;
-
     private final List<VolatileFileSystem> disks = new ArrayList<>();
 
     private DiskServer() {}
@@ -40,9 +37,8 @@ public final class DiskServer {
         }
         VolatileFileSystem disk = disks.get(Integer.parseInt(words[1]));
         switch (words[0]) {
-            case "sync" -> disk.syncWrites();
-            case "flush" -> disk.syncFileSystem();
-            case "hold" -> holdSyncs(disk);
+            case "sync" -> disk.syncFileSystem();
+            case "hold" -> disk.holdSyncs();
             case "release" -> disk.releaseSyncs();
             case "held" -> {
                 return Boolean.toString(disk.hasHeldSync());
@@ -67,20 +63,8 @@ public final class DiskServer {
                         Integer.parseInt(words[5]),
                         Integer.parseInt(words[6])));
         disks.add(disk);
-        startThread(disk::serveRequests);
-        return Integer.toString(disks.size() - 1);
-    }
-
-    private static void holdSyncs(VolatileFileSystem disk) {
-        disk.holdSyncs();
-        startThread(() -> {
-            while (disk.abortSyncsOfKilledThreads()) {
-                LockSupport.parkNanos(POLL_INTERVAL_NS);
-            }
-        });
-    }
-
-    private static void startThread(IORunnable task) {
+        IORunnable task = disk::serveRequests;
         Thread.ofPlatform().daemon().start(task.asRunnable());
+        return Integer.toString(disks.size() - 1);
     }
 }

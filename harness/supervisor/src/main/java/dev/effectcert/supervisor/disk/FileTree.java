@@ -116,6 +116,24 @@ final class FileTree {
         addEntry(newParent, newName, child);
     }
 
+    void exchangeEntries(Inode parent, String name, Inode otherParent, String otherName) throws FuseException {
+        Inode child = getChild(parent, name);
+        Inode otherChild = getChild(otherParent, otherName);
+        applyChange(new Change(parent, name, child, /* isAddition= */ false));
+        applyChange(new Change(otherParent, otherName, otherChild, /* isAddition= */ false));
+        addEntry(parent, name, otherChild);
+        addEntry(otherParent, otherName, child);
+    }
+
+    /** Makes the content of the inode {@code id} durable, if it still exists, and every change of a name so far. */
+    void syncInode(long id) throws IOException {
+        Inode inode = inodes.get(id);
+        if (inode != null && inode.content != null) {
+            inode.content.syncWrites();
+        }
+        commitJournal();
+    }
+
     /** Makes every change of a name so far durable. */
     void commitJournal() throws IOException {
         for (Change change : journal) {

@@ -53,7 +53,10 @@ final class FuseOperations {
     private static final int FUSE_BIG_WRITES = 32;
     private static final int FOPEN_KEEP_CACHE = 2;
     private static final int FALLOC_FL_KEEP_SIZE = 1;
+    private static final int FALLOC_FL_PUNCH_HOLE = 2;
+    private static final int FALLOC_FL_ZERO_RANGE = 16;
     private static final int RENAME_NOREPLACE = 1;
+    private static final int RENAME_EXCHANGE = 2;
     private static final int WRITE_IN_BYTES = 40;
     private static final int DIRENT_BYTES = 24;
     private static final int DIRENT_TYPE_SHIFT = 12;
@@ -70,6 +73,11 @@ final class FuseOperations {
 
     static boolean isSync(Request request) {
         return request.opcode() == FSYNC || request.opcode() == FSYNCDIR;
+    }
+
+    /** Returns the thread that opened the file of {@code sync}. Its id serves as the file handle. */
+    static int readOpenerId(Request sync) {
+        return (int) sync.body().getLong(0);
     }
 
     static boolean needsReply(Request request) {
@@ -98,17 +106,13 @@ final class FuseOperations {
             case LINK -> addHardLink(tree.getInode(input.getLong()), request);
             case UNLINK, RMDIR -> tree.removeEntry(getInode(request), readName(input));
             case RENAME, RENAME2 -> renameEntry(request);
-            case OPEN -> openFile(getInode(request));
+            case OPEN -> openFile(getInode(request), request);
             case RELEASE -> releaseFile(getInode(request));
             case READ -> output.put(getContent(getInode(request)).readBytes(input.getLong(8), input.getInt(16)));
             case WRITE -> writeFile(getInode(request), input);
             case FALLOCATE -> allocateRange(getInode(request), input);
-            case FSYNC -> {
-                getContent(getInode(request)).syncWrites();
-                tree.commitJournal();
-            }
-            case FSYNCDIR -> tree.commitJournal();
-            case OPENDIR -> output.putLong(0).putLong(0);
+            case FSYNC, FSYNCDIR -> tree.syncInode(request.inodeId());
+            case OPENDIR -> output.putLong(request.threadId()).putLong(0);
             case READDIR -> putDirectory(getInode(request), input.getLong(8), input.getInt(16));
             default -> throw new FuseException(FuseException.ENOSYS);
         }
@@ -220,7 +224,7 @@ final class FuseOperations {
     private void createFile(Request request) throws FuseException {
         Inode file = createChild(request, request.body().getInt(4), 16);
         putEntry(file);
-        openFile(file);
+        openFile(file, request);
     }
 
     private void addHardLink(Inode inode, Request request) throws FuseException {
@@ -232,18 +236,23 @@ final class FuseOperations {
     private void renameEntry(Request request) throws IOException {
         ByteBuffer input = request.body();
         Inode newParent = tree.getInode(input.getLong());
+        int flags = 0;
         if (request.opcode() == RENAME2) {
-            if ((input.getInt() & ~RENAME_NOREPLACE) != 0) {
-                throw new FuseException(FuseException.EINVAL);
-            }
+            flags = input.getInt();
             input.position(16);
         }
-        tree.renameEntry(getInode(request), readName(input), newParent, readName(input));
+        switch (flags) {
+            case 0, RENAME_NOREPLACE ->
+                tree.renameEntry(getInode(request), readName(input), newParent, readName(input));
+            case RENAME_EXCHANGE ->
+                tree.exchangeEntries(getInode(request), readName(input), newParent, readName(input));
+            default -> throw new FuseException(FuseException.EINVAL);
+        }
     }
 
-    private void openFile(Inode inode) {
+    private void openFile(Inode inode, Request request) {
         inode.openCount++;
-        output.putLong(0).putInt(FOPEN_KEEP_CACHE).putInt(0);
+        output.putLong(request.threadId()).putInt(FOPEN_KEEP_CACHE).putInt(0);
     }
 
     private void releaseFile(Inode inode) throws IOException {
@@ -269,10 +278,14 @@ final class FuseOperations {
     private static void allocateRange(Inode inode, ByteBuffer input) throws IOException {
         long end = input.getLong(8) + input.getLong(16);
         int mode = input.getInt(24);
-        if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) {
+        if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0) {
             throw new FuseException(FuseException.EOPNOTSUPP);
         }
-        if (mode == 0 && end > getContent(inode).getSize()) {
+        if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) {
+            getContent(inode).clearRange(input.getLong(8), end);
+            inode.markModified();
+        }
+        if ((mode & FALLOC_FL_KEEP_SIZE) == 0 && end > getContent(inode).getSize()) {
             getContent(inode).setSize(end);
         }
     }

@@ -56,7 +56,7 @@ public final class VolatileDisks implements AutoCloseable {
 
     /** Starts {@code spec} so that its calls of sync and syncfs make the writes to the disk of {@code processName} durable. */
     public ProcessGroup startProcess(String processName, ProcessSpec spec) throws IOException {
-        String request = "flush " + getDisk(processName).index();
+        String request = "sync " + getDisk(processName).index();
         ProcessGroup group = ProcessGroup.start(SyncLauncher.wrapSpec(spec));
         Thread.ofPlatform().daemon().name("sync-listener").start(() -> {
             try {

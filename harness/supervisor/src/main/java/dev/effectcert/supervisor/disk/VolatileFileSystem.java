@@ -2,31 +2,33 @@ package dev.effectcert.supervisor.disk;
 
 import dev.effectcert.supervisor.disk.FuseDevice.Request;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 
 /** One mounted data directory in the {@link DiskServer}, which can hold its syncs and drop its unsynced writes. Thread-safe. */
 final class VolatileFileSystem {
-    private static final Pattern PENDING_SIGNALS = Pattern.compile("SigPnd:\\s*(\\p{XDigit}+)");
-    private static final long SIGKILL_MASK = 1 << 8;
+    private static final long POLL_INTERVAL_NS = 2_000_000;
 
     private final FuseDevice device;
     private final FileTree tree;
     private final FuseOperations operations;
-    private final List<Request> heldSyncs = new ArrayList<>();
+    private final HeldSyncs heldSyncs;
     private boolean holdsSyncs;
+
+    /** Belongs to the one thread that holds and releases the syncs. */
+    private @Nullable Thread syncPoller;
 
     VolatileFileSystem(FuseDevice device, FileTree tree) {
         this.device = device;
         this.tree = tree;
         operations = new FuseOperations(tree);
+        heldSyncs = new HeldSyncs(device, tree);
     }
 
     /** Returns once the file system is unmounted. */
@@ -36,7 +38,7 @@ final class VolatileFileSystem {
         }
     }
 
-    synchronized void syncWrites() throws IOException {
+    private synchronized void syncWrites() throws IOException {
         tree.commitJournal();
         for (Inode inode : tree.listInodes()) {
             if (inode.content != null) {
@@ -45,7 +47,7 @@ final class VolatileFileSystem {
         }
     }
 
-    /** Like {@link #syncWrites}, but includes the writes to mappings, which the kernel sends before it discards their pages. */
+    /** Makes every write durable. That includes the writes to mappings, which the kernel sends before it discards their pages. */
     void syncFileSystem() throws IOException {
         List<Long> openIds;
         synchronized (this) {
@@ -63,30 +65,38 @@ final class VolatileFileSystem {
     /** From now on, a sync neither takes effect nor returns, as on a slow disk. */
     synchronized void holdSyncs() {
         holdsSyncs = true;
+        if (syncPoller == null) {
+            syncPoller = Thread.ofPlatform().daemon().start(() -> {
+                while (Uncheck.get(this::pollHeldSyncs)) {
+                    LockSupport.parkNanos(POLL_INTERVAL_NS);
+                }
+            });
+        }
     }
 
     synchronized boolean hasHeldSync() {
         return !heldSyncs.isEmpty();
     }
 
-    synchronized void releaseSyncs() throws IOException {
-        holdsSyncs = false;
-        for (Request request : heldSyncs) {
-            answerRequest(request);
+    /** Blocks until each held sync has taken effect, or has ended with its thread. */
+    void releaseSyncs() throws InterruptedIOException {
+        synchronized (this) {
+            holdsSyncs = false;
         }
-        heldSyncs.clear();
+        try {
+            if (syncPoller != null) {
+                syncPoller.join();
+            }
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException("interrupted while the held syncs were released");
+        }
+        syncPoller = null;
     }
 
-    /** A thread cannot exit while it waits for a reply, and the kernel reports only its first signal. So this is
-     * polled, for as long as it returns true. */
-    synchronized boolean abortSyncsOfKilledThreads() throws IOException {
-        for (Request request : List.copyOf(heldSyncs)) {
-            if (isKilled(request.threadId())) {
-                heldSyncs.removeIf(held -> held.id() == request.id());
-                device.sendStatus(request.id(), FuseException.EIO);
-            }
-        }
-        return holdsSyncs;
+    /** Returns whether it must be called again. */
+    private synchronized boolean pollHeldSyncs() throws IOException {
+        heldSyncs.pollSyncs(holdsSyncs);
+        return holdsSyncs || !heldSyncs.isEmpty();
     }
 
     /** No process may have a file open. */
@@ -120,8 +130,7 @@ final class VolatileFileSystem {
 
     private synchronized void acceptRequest(Request request) throws IOException {
         if (holdsSyncs && FuseOperations.isSync(request)) {
-            // A sync covers the whole file, so its body is not read.
-            heldSyncs.add(request);
+            heldSyncs.addSync(request);
         } else {
             answerRequest(request);
         }
@@ -136,11 +145,5 @@ final class VolatileFileSystem {
         } catch (FuseException e) {
             device.sendStatus(request.id(), e.getErrno());
         }
-    }
-
-    private static boolean isKilled(int threadId) throws IOException {
-        Matcher signals = PENDING_SIGNALS.matcher(
-                Files.readString(Path.of("/proc/" + threadId + "/status"), StandardCharsets.ISO_8859_1));
-        return signals.find() && (Long.parseUnsignedLong(signals.group(1), 16) & SIGKILL_MASK) != 0;
     }
 }

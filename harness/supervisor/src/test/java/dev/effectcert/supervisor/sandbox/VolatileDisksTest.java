@@ -175,6 +175,9 @@ class VolatileDisksTest extends SandboxFixture {
                 perl -MIO::Socket::UNIX -e '$s = IO::Socket::UNIX->new(Local => "c/socket", Listen => 1);
                   print IO::Socket::UNIX->new(Peer => "c/socket") ? "connected\\n" : "$!\\n"'
                 echo two >>c/symbolic; chmod 600 c/link; touch -d @86400 a/file; fallocate -l 9000 allocated
+                yes | head -c 20000 >cleared; fallocate -z -o 15000 -l 9000 cleared; fallocate -p -o 100 -l 9000 cleared; cksum cleared
+                mkdir left; echo four >left/file; echo five >right
+                python3 -c 'import ctypes; print(ctypes.CDLL(None).renameat2(-100, b"left", -100, b"right", 2))'; cat left right/file
                 rmdir a; mv -T c a; mv a/b c/d; echo three >new; mv new a/file; mv -n allocated a/file
                 exec 3<a/file; rm a/file; cat <&3
                 flock allocated flock --nonblock allocated true || echo locked
@@ -210,6 +213,95 @@ class VolatileDisksTest extends SandboxFixture {
 
         assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(new DiskLoss(4, 0));
         assertThat(runScript("sync $DATA/file; cat $DATA/file")).isEqualTo("kept");
+    }
+
+    /** On ext4 a slow sync blocks only its own thread. */
+    @ParameterizedTest
+    @CsvSource({
+        "os.fdatasync(file), false",
+        "os.fsync(file), true",
+        "'libc.msync(ctypes.byref(ctypes.c_char.from_buffer(mapping)), 1, 4)', false",
+        "os.fsync(directory), false",
+        "'os.pwritev(file, [b\"a\"], 0, os.RWF_DSYNC)', false"
+    })
+    void shouldLetOtherThreadsWriteDuringAHeldSync(String syncStatement, boolean usesSandbox) throws Exception {
+        if (usesSandbox) {
+            openSandbox("{}");
+        }
+        mountDisk();
+        runScript("printf a >$DATA/file; sync $DATA/file");
+        disks.holdSyncs(NODE);
+        ProcessGroup store = startScript("""
+                cd $DATA; exec python3 -c '
+                import ctypes, mmap, os, threading, time
+                libc = ctypes.CDLL(None)
+                file, directory = os.open("file", os.O_RDWR), os.open(".", os.O_RDONLY)
+                mapping = mmap.mmap(file, 1)
+                def sync_file():
+                    %s
+                    os.mkdir("returned")
+                threading.Thread(target=sync_file).start()
+                while not os.path.exists("held"):
+                    time.sleep(0.01)
+                os.pwrite(file, b"b", 1)
+                os.mkdir("written")
+                time.sleep(600)'
+                """.formatted(syncStatement));
+        await().until(() -> disks.hasHeldSync(NODE));
+        runScript("mkdir $DATA/held; until [ -d $DATA/written ]; do sleep 0.01; done");
+        assertThat(runScript("ls $DATA; cat $DATA/file")).isEqualTo("file\nheld\nwritten\nab");
+
+        assertThat(store.kill()).isTrue();
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).isPresent();
+        assertThat(runScript("ls $DATA; cat $DATA/file")).isEqualTo("file\na");
+        assertThat(failure).isNotDone();
+    }
+
+    @Test
+    void shouldHoldAnAioSyncAndLetItsProcessBeKilled() throws Exception {
+        assumeTrue(System.getProperty("os.arch").equals("amd64"), "the script has the system calls of x86-64");
+        mountDisk();
+        runScript("printf kept >$DATA/file; sync $DATA/file");
+        disks.holdSyncs(NODE);
+        // It calls io_setup, and io_submit with IOCB_CMD_FDSYNC.
+        ProcessGroup store = startScript("""
+                exec python3 -c '
+                import ctypes, os, struct, time
+                file = os.open(os.environ["DATA"] + "/file", os.O_WRONLY | os.O_APPEND)
+                os.write(file, b"lost")
+                libc, context = ctypes.CDLL(None), ctypes.c_ulong()
+                request = ctypes.c_char_p(struct.pack("16xHxxI40x", 3, file))
+                assert libc.syscall(206, 1, ctypes.byref(context)) == 0
+                assert libc.syscall(209, context, ctypes.c_long(1), ctypes.byref(request)) == 1
+                time.sleep(600)'
+                """);
+        await().until(() -> disks.hasHeldSync(NODE));
+
+        assertThat(store.kill()).isTrue();
+
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(new DiskLoss(4, 0));
+        assertThat(failure).isNotDone();
+    }
+
+    @Test
+    void shouldKeepWritesToAMappingFromBeforeTheExperiment() throws Exception {
+        mountDisk();
+        ProcessGroup store = startScript("""
+                cd $DATA; printf a >file; exec python3 -c '
+                import mmap, os, time
+                mapping = mmap.mmap(os.open("file", os.O_RDWR), 1)
+                mapping[0] = ord("b")
+                os.mkdir("written")
+                time.sleep(600)'
+                """);
+        runScript("until [ -d $DATA/written ]; do sleep 0.01; done");
+
+        disks.syncWrites();
+
+        assertThat(store.kill()).isTrue();
+        assertThat(disks.dropUnsyncedWrites(NODE)).hasValue(new DiskLoss(0, 0));
+        assertThat(runScript("cat $DATA/file")).isEqualTo("b");
     }
 
     /** The control of the control: another mount covers the volatile one, so the planted write survives. */
