@@ -4,3 +4,5 @@ engines:
   - {engine: "reference:effectively-once-no-takeover", outcome: pass, experiment: experiments/crash-after-settled-step.json}
   - {engine: "reference:effectively-once-heartbeats-end-on-error", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/rejected-heartbeat.json}
   - {engine: "reference:effectively-once-understated-lease", outcome: pass, experiment: experiments/rejected-heartbeat.json}
+  - {engine: "reference:proxied-asynchronously", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/crash-unreplicated-backend.json}
+  - {engine: "reference:proxied", outcome: pass, experiment: experiments/crash-unreplicated-backend.json}

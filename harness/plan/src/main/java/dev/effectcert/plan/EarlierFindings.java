@@ -68,8 +68,17 @@ public final class EarlierFindings {
                 .distinct()
                 .toList();
         List<String> shapes = points.stream().map(Point::shape).toList();
-        Trace trace =
-                new Trace(base, points, List.of(), /* workflowVisible= */ true, /* dispatchDiffers= */ false, shapes);
+        Trace trace = new Trace(
+                base,
+                points,
+                List.of(),
+                /* workflowVisible= */ true,
+                /* dispatchDiffers= */ false,
+                shapes,
+                experiment.injections().stream()
+                        .flatMap(injection -> Stream.ofNullable(injection.backend()))
+                        .distinct()
+                        .toList());
         // With that many pairs for each fault, every seed draws all of them.
         return PlannedExperiments.enumerateTraces(manifest, List.of(trace), 0, ProfileValidator.MAX_PAIRS_PER_FAULT)
                 .listAll()

@@ -27,9 +27,11 @@ public final class MemberLinks {
     /** Keeps back the data and the ends of some connections between members, in both directions. */
     public final class Hold {
         private final @Nullable NodeId member;
+        private final Predicate<Link> isSelected;
         private final Runnable onHeld;
 
-        private Hold(@Nullable NodeId member, Runnable onHeld) {
+        private Hold(@Nullable NodeId member, Predicate<Link> isSelected, Runnable onHeld) {
+            this.isSelected = isSelected;
             this.member = member;
             this.onHeld = onHeld;
         }
@@ -41,7 +43,7 @@ public final class MemberLinks {
         }
 
         private boolean coversLink(Link link) {
-            return connectsMembers(link) && (member == null || hasEnd(link, member));
+            return connectsMembers(link) && (member == null || hasEnd(link, member)) && isSelected.test(link);
         }
     }
 
@@ -51,12 +53,12 @@ public final class MemberLinks {
     }
 
     /**
-     * Holds the links between {@code member} and the other members or, if it is null, between any two.
+     * Holds the selected links between {@code member} and the other members or, if it is null, between any two.
      *
      * @param onHeld runs on an event loop whenever data or the end of a connection has to wait
      */
-    public Hold startHold(@Nullable NodeId member, Runnable onHeld) {
-        Hold hold = new Hold(member, onHeld);
+    public Hold startHold(@Nullable NodeId member, Predicate<Link> isSelected, Runnable onHeld) {
+        Hold hold = new Hold(member, isSelected, onHeld);
         holds.add(hold);
         return hold;
     }

@@ -49,7 +49,7 @@ class MemberLinksTest {
         Ends isolated = connectNodes(FIRST_REPLICA, PRIMARY);
         List<Ends> others =
                 List.of(connectNodes(SECOND_REPLICA, FIRST_REPLICA), connectNodes(PRIMARY, NodeId.ofHost(0)));
-        MemberLinks.Hold hold = links.startHold(PRIMARY, heldData::countDown);
+        MemberLinks.Hold hold = links.startHold(PRIMARY, _ -> true, heldData::countDown);
 
         isolated.server().getOutputStream().write(1);
         heldData.await();
@@ -67,7 +67,7 @@ class MemberLinksTest {
     void shouldDiscardWhatACrashedMemberHadNotReplicated() throws Exception {
         Ends replication = connectNodes(FIRST_REPLICA, PRIMARY);
         Ends other = connectNodes(SECOND_REPLICA, FIRST_REPLICA);
-        MemberLinks.Hold hold = links.startHold(null, heldData::countDown);
+        MemberLinks.Hold hold = links.startHold(null, _ -> true, heldData::countDown);
         replication.server().getOutputStream().write(1);
         heldData.await();
 

@@ -32,18 +32,33 @@ public final class FailoverRelay {
     public static HostEnvironment relayEnvironment() throws IOException {
         Map<String, String> variables = new HashMap<>(System.getenv());
         List<InetSocketAddress> addresses = ReplicatedStore.listAddresses(ReplicatedStore.CLIENT_PORT_NAME, false);
-        if (!addresses.isEmpty()) {
-            FailoverRelay relay = new FailoverRelay();
-            for (InetSocketAddress address : addresses) {
-                relay.startProbes(address, addresses.indexOf(address));
-            }
-            variables.put(
-                    EnvironmentVariables.getServicePortName(HostContext.STORE_SERVICE), relay.openPort(addresses));
+        String proxyPort = variables.get(EnvironmentVariables.getServicePortName(StoreProxy.SERVICE_NAME));
+        if (proxyPort != null) {
+            variables.put(EnvironmentVariables.getServicePortName(HostContext.STORE_SERVICE), proxyPort);
             variables.put(
                     EnvironmentVariables.getClaimPortName(HostContext.STORE_SERVICE),
-                    relay.openPort(ReplicatedStore.listAddresses(ReplicatedStore.CLIENT_PORT_NAME, true)));
+                    variables.get(EnvironmentVariables.getClaimPortName(StoreProxy.SERVICE_NAME)));
+        } else if (!addresses.isEmpty()) {
+            FailoverRelay relay = startRelay(addresses);
+            variables.put(
+                    EnvironmentVariables.getServicePortName(HostContext.STORE_SERVICE), relay.openPort(0, addresses));
+            variables.put(
+                    EnvironmentVariables.getClaimPortName(HostContext.STORE_SERVICE),
+                    relay.openPort(0, ReplicatedStore.listAddresses(ReplicatedStore.CLIENT_PORT_NAME, true)));
         }
         return new HostEnvironment(variables);
+    }
+
+    /** Relays the connections to {@code port}, for all hosts. */
+    static void servePort(int port) throws IOException {
+        List<InetSocketAddress> addresses = ReplicatedStore.listAddresses(ReplicatedStore.CLIENT_PORT_NAME, false);
+        var _ = startRelay(addresses).openPort(port, addresses);
+    }
+
+    private static FailoverRelay startRelay(List<InetSocketAddress> addresses) {
+        FailoverRelay relay = new FailoverRelay();
+        addresses.forEach(address -> relay.startProbes(address, addresses.indexOf(address)));
+        return relay;
     }
 
     private void startProbes(InetSocketAddress address, int index) {
@@ -73,8 +88,8 @@ public final class FailoverRelay {
         }
     }
 
-    private String openPort(List<InetSocketAddress> addresses) throws IOException {
-        ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private String openPort(int port, List<InetSocketAddress> addresses) throws IOException {
+        ServerSocket listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
         Sockets.acceptConnections(listener, client -> {
             InetSocketAddress address = addresses.get(addConnection(client));
             try (Socket server = new Socket(address.getAddress(), address.getPort())) {

@@ -10,6 +10,7 @@ import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,12 @@ public record ActionContext(
         MessageHolds holds,
         TestedWorkflow workflow,
         BackgroundWorkflows background,
-        Point point,
+        Injection injection,
         Trigger trigger) {
+    public Point point() {
+        return injection.point();
+    }
+
     public int getHost() {
         return trigger.sender().host();
     }
@@ -33,13 +38,13 @@ public record ActionContext(
 
     /** Applies a fault to the host that waits at the point. */
     CellFault injectFault(Fault.Kind kind, @Nullable Partition partition) {
-        Fault.Anchor anchor = switch (point.kind()) {
+        Fault.Anchor anchor = switch (point().kind()) {
             case CLAIM -> Fault.Anchor.CLAIM_ENTRY;
             case GATE -> Fault.Anchor.AFTER_CLAIM;
             case EFFECT -> Fault.Anchor.EFFECT_STORED;
             default -> Fault.Anchor.WORKFLOW_STARTED;
         };
-        int step = anchor == Fault.Anchor.WORKFLOW_STARTED ? getStep() : workflow.toCellStep(point.step());
+        int step = anchor == Fault.Anchor.WORKFLOW_STARTED ? getStep() : workflow.toCellStep(point().step());
         return cell.injectFault(new HostFault(kind, getHost(), anchor, step, partition));
     }
 

@@ -1,17 +1,16 @@
 package dev.effectcert.experiment.action;
 
 import dev.effectcert.experiment.cell.api.SyncHold;
-import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the services' syncs while the workflow goes on, and then crashes the services. An engine that waits for its syncs
- * stops, and is crashed before that wait can end a lease. Any other reports a completion that it then loses.
+ * Holds the services' syncs while the workflow goes on, and then crashes the services. An engine that confirms a write before its sync
+ * reports a completion that it then loses. Only the hold timeout tells any other engine from a slow one.
  */
 final class CrashSyncingServices implements Action {
     private final ActionContext context;
     private final SyncHold hold;
-    private @Nullable Stopwatch sinceFirstSync;
+
     private @Nullable Action crash;
 
     CrashSyncingServices(ActionContext context) {
@@ -31,12 +30,7 @@ final class CrashSyncingServices implements Action {
 
     @Override
     public boolean isReadyToHeal() {
-        if (sinceFirstSync == null && hold.hasHeldSync()) {
-            sinceFirstSync = context.startStopwatch();
-        }
-        return context.workflow().isCompleted()
-                || (sinceFirstSync != null
-                        && sinceFirstSync.hasReached(context.times().getSettleTime()));
+        return context.workflow().isCompleted();
     }
 
     @Override

@@ -44,10 +44,10 @@ final class CrashUnreplicatedMember implements Action {
             if (!isCrashDue()) {
                 return false;
             }
-            NodeId member = context.cell().getServingMember(context.getHost());
+            NodeId member = MemberFaults.selectTarget(context);
             crash = new Crash(
                     listServingMembers(),
-                    new ProcessFault(context.cell().injectMemberFault(Fault.Kind.CRASH, member, context.getStep())),
+                    new ProcessFault(MemberFaults.injectFault(Fault.Kind.CRASH, member, context)),
                     context.startStopwatch());
         }
         return crash.action().confirmAction() != Status.PENDING
@@ -76,7 +76,7 @@ final class CrashUnreplicatedMember implements Action {
 
     private List<NodeId> listServingMembers() {
         return IntStream.range(0, context.cell().getHostCount())
-                .mapToObj(context.cell()::getServingMember)
+                .mapToObj(host -> MemberFaults.getServingMember(context, host))
                 .toList();
     }
 }

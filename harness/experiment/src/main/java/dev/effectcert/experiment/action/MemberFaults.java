@@ -3,11 +3,13 @@ package dev.effectcert.experiment.action;
 import dev.effectcert.experiment.cell.api.Cell;
 import dev.effectcert.experiment.cell.api.CellFault;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.topology.NodeId;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the actions on one member of a service, and on the links between members. */
 final class MemberFaults {
@@ -27,10 +29,27 @@ final class MemberFaults {
 
     /** In the longest fault, the owner continues, to show what an isolated member lets it do. */
     static Action applyToMember(Fault.Kind kind, Injection injection, ActionContext context) {
-        NodeId member = Objects.requireNonNullElseGet(
-                injection.member(), () -> context.cell().getServingMember(context.getHost()));
-        CellFault fault = context.cell().injectMemberFault(kind, member, context.getStep());
-        return new ProcessFault(fault, /* holdsOwners= */ injection.release() != Release.RECOVERY_DEADLINE);
+        return new ProcessFault(
+                injectFault(kind, selectTarget(context), context),
+                /* holdsOwners= */ injection.release() != Release.RECOVERY_DEADLINE);
+    }
+
+    static NodeId selectTarget(ActionContext context) {
+        return Objects.requireNonNullElseGet(
+                context.injection().member(), () -> getServingMember(context, context.getHost()));
+    }
+
+    /** Behind another service, all hosts have the same serving member. */
+    static NodeId getServingMember(ActionContext context, int host) {
+        Backend backend = context.injection().backend();
+        return backend == null
+                ? context.cell().getServingMember(host)
+                : context.cell().getServingMember(backend);
+    }
+
+    static CellFault injectFault(Fault.Kind kind, @Nullable NodeId member, ActionContext context) {
+        return context.cell()
+                .injectMemberFault(kind, member, context.injection().backend(), context.getStep());
     }
 
     /** Services that have never connected to each other give a hold nothing to act on, so no lease is waited out. */
@@ -39,8 +58,6 @@ final class MemberFaults {
     }
 
     static Action holdLinks(ActionContext context) {
-        return new ProcessFault(
-                context.cell().injectMemberFault(Fault.Kind.PARTITION, null, context.getStep()),
-                /* holdsOwners= */ false);
+        return new ProcessFault(injectFault(Fault.Kind.PARTITION, null, context), /* holdsOwners= */ false);
     }
 }

@@ -12,6 +12,7 @@ import dev.effectcert.experiment.fault.MemberFaultInjector;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.supervisor.engine.Supervisor;
 import dev.effectcert.supervisor.task.TaskScope;
@@ -82,13 +83,13 @@ final class CellFaults {
     }
 
     /** {@code member} is null for a partition of the links between all members. */
-    CellFault applyMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
+    CellFault applyMemberFault(Fault.Kind kind, @Nullable NodeId member, @Nullable Backend backend, int step) {
         noteRoles();
         return injectFault(
                 id -> Fault.createForMembers(
                         id, kind, member == null ? Fault.Role.MEMBER_LINKS : Fault.Role.MEMBER, agent, step, 0),
                 fault -> new MemberFaultInjector(deployment, new FaultLog(recorder, List.of(fault)), tasks)
-                        .injectFault(fault, member));
+                        .injectFault(fault, member, backend));
     }
 
     /** Returns the state before the first fault that hit a member since the last call, if there was one. */

@@ -28,6 +28,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.topology.NodeId;
@@ -294,6 +295,15 @@ final class ProcessCell implements Cell, AutoCloseable {
     }
 
     @Override
+    public NodeId getServingMember(Backend backend) {
+        return deployment
+                .getMembers()
+                .monitor()
+                .findServingMember(backend.service())
+                .orElse(NodeId.ofMember(backend.service(), 0));
+    }
+
+    @Override
     public MemberLockstep startMemberLockstep(CellWorkflow workflow) {
         return deployment.getMembers().links().startLockstep(workflow.id());
     }
@@ -304,8 +314,8 @@ final class ProcessCell implements Cell, AutoCloseable {
     }
 
     @Override
-    public CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
-        return faults.applyMemberFault(kind, member, step);
+    public CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, @Nullable Backend backend, int step) {
+        return faults.applyMemberFault(kind, member, backend, step);
     }
 
     @Override

@@ -7,18 +7,15 @@ import dev.effectcert.supervisor.disk.VolatileDisks;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Holds the syncs on the services' volatile disks, from a task of its own. Thread-safe. */
 final class ServiceSyncHold implements SyncHold {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private final CompletableFuture<Boolean> releaseRequest = new CompletableFuture<>();
     private final CompletableFuture<?> task;
     private volatile boolean isInEffect;
-    private volatile boolean hasHeldSync;
 
     ServiceSyncHold(VolatileDisks disks, List<Service> services, Recorder recorder, TaskScope tasks) {
         List<String> names = services.stream().map(Service::getProcessName).toList();
@@ -26,9 +23,7 @@ final class ServiceSyncHold implements SyncHold {
             names.forEach(disks::holdSyncs);
             recorder.recordEvent(new SyncsHeld());
             isInEffect = true;
-            while (!Waits.awaitCompletion(releaseRequest, POLL_INTERVAL)) {
-                hasHeldSync = hasHeldSync || names.stream().anyMatch(disks::hasHeldSync);
-            }
+            Waits.awaitResult(releaseRequest);
             names.forEach(disks::releaseSyncs);
         });
     }
@@ -36,11 +31,6 @@ final class ServiceSyncHold implements SyncHold {
     @Override
     public boolean isInEffect() {
         return isInEffect;
-    }
-
-    @Override
-    public boolean hasHeldSync() {
-        return hasHeldSync;
     }
 
     @Override

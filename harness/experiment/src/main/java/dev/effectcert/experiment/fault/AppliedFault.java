@@ -6,6 +6,7 @@ import dev.effectcert.gateway.DeploymentGateway;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.proxy.Flow;
 import dev.effectcert.proxy.HostLinks;
@@ -55,11 +56,15 @@ public record AppliedFault(CompletableFuture<Boolean> confirmation, Runnable und
     }
 
     /** Applies a crash, a pause or a partition to {@code member} or, if it is null, a partition to all members. */
-    public static AppliedFault applyToMembers(Fault fault, @Nullable NodeId member, Deployment deployment) {
+    public static AppliedFault applyToMembers(
+            Fault fault, @Nullable NodeId member, @Nullable Backend backend, Deployment deployment) {
         MemberLinks links = deployment.getMembers().links();
         if (member == null || fault.kind() == Fault.Kind.PARTITION) {
             CompletableFuture<Boolean> heldTraffic = new CompletableFuture<>();
-            MemberLinks.Hold hold = links.startHold(member, () -> heldTraffic.complete(true));
+            MemberLinks.Hold hold = links.startHold(
+                    member,
+                    link -> backend == null || backend.isInternalLink(link.source(), link.target()),
+                    () -> heldTraffic.complete(true));
             return new AppliedFault(heldTraffic, () -> {
                 Waits.awaitResult(hold.releaseHold());
                 heldTraffic.complete(false);

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.FaultEvent.SkipReason;
 import dev.effectcert.experiment.run.Deployment;
 import dev.effectcert.experiment.run.Members;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.TaskScope;
@@ -24,15 +25,16 @@ public record MemberFaultInjector(Deployment deployment, FaultLog log, TaskScope
         if (member.isEmpty()) {
             log.skipFault(fault.id(), SkipReason.TARGET_UNAVAILABLE);
         }
-        return member.flatMap(target -> injectFault(fault, target));
+        return member.flatMap(target -> injectFault(fault, target, null));
     }
 
     /**
      * Returns empty if {@code fault} was skipped.
      *
      * @param member null for a hold of the links between all members
+     * @param backend if not null, a hold covers only its internal links
      */
-    public Optional<ActiveFault> injectFault(Fault fault, @Nullable NodeId member) {
+    public Optional<ActiveFault> injectFault(Fault fault, @Nullable NodeId member, @Nullable Backend backend) {
         // A member may exit upon its isolation, and is then restarted at once.
         List<Service> targets = member == null || fault.kind() == Fault.Kind.PARTITION
                 ? List.of()
@@ -40,7 +42,7 @@ public record MemberFaultInjector(Deployment deployment, FaultLog log, TaskScope
         if (!log.startFault(fault.id(), targets, () -> Optional.of(new FaultStarted(fault.id(), List.of(), member)))) {
             return Optional.empty();
         }
-        AppliedFault applied = AppliedFault.applyToMembers(fault, member, deployment);
+        AppliedFault applied = AppliedFault.applyToMembers(fault, member, backend, deployment);
         return Optional.of(new ActiveFault(fault, targets, List.of(applied), /* wasAnchorHeld= */ false, log, tasks));
     }
 }

@@ -52,7 +52,7 @@ final class ActiveInjection {
     private final Stopwatch sinceApplication;
     private final Stopwatch stateAge;
     private final RequiredHolds requiredHolds;
-    private final Duration remainingWait;
+    private final Duration releaseDelay;
     private final List<Gate> ownerGates;
     private @Nullable Gate awaitedGate;
     private @Nullable HeldAck successorAck;
@@ -64,15 +64,14 @@ final class ActiveInjection {
     private Runnable triggerRelease = () -> {};
     private State state = State.APPLYING;
 
-    ActiveInjection(
-            Experiment experiment, int index, ActionContext context, Siblings siblings, Duration remainingWait) {
+    ActiveInjection(Experiment experiment, int index, ActionContext context, Siblings siblings, Duration releaseDelay) {
         batchIndex = siblings.getBatchIndex();
         this.index = index;
         injection = experiment.injections().get(index);
         isLast = index == experiment.injections().size() - 1;
         requiredHolds = RequiredHolds.forInjection(context.times(), experiment, index);
-        this.remainingWait =
-                injection.release().awaitsEvent() && requiredHolds.faultHold().isZero() ? remainingWait : Duration.ZERO;
+        this.releaseDelay =
+                injection.release().awaitsEvent() && requiredHolds.faultHold().isZero() ? releaseDelay : Duration.ZERO;
         sinceApplication = context.startStopwatch();
         this.context = context;
         stepAtPoint = context.workflow().getCurrentStep();
@@ -283,7 +282,7 @@ final class ActiveInjection {
         Duration timeout = (injection.release() == Release.LAST_RETRY
                         ? times.getRetryTimeout()
                         : times.getHoldTimeout())
-                .plus(remainingWait)
+                .plus(releaseDelay)
                 .plus(laterExtension);
         isReleaseDue = isDue || (stateAge.hasReached(timeout) && stateAge.hasReached(action.getMinimumTimeout()));
         if (action instanceof SharedAction shared

@@ -9,6 +9,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.experiment.cell.api.Cell;
 import dev.effectcert.experiment.interpreter.state.MessageHolds;
+import dev.effectcert.experiment.trace.Backends;
 import dev.effectcert.experiment.trace.IdleTraffic;
 import dev.effectcert.experiment.trace.Observation;
 import dev.effectcert.experiment.trace.PointExtractor;
@@ -84,7 +85,9 @@ public final class CellExplorer {
                 ? interpretExperiment(Trace.DISPATCHED_WORKFLOW, /* isTraced= */ true)
                         .listObservations()
                 : List.of();
-        Trace trace = new PointExtractor(idleTraffic).extractTrace(base, runs.listRuns(), dispatchedRun);
+        Trace trace = new PointExtractor(idleTraffic)
+                .extractTrace(base, runs.listRuns(), dispatchedRun)
+                .withBackends(Backends.listBackends(cell.getManifest(), cellRecords.get()));
         cell.getRecorder().recordEvent(new WorkflowTraced(trace));
         return Optional.of(trace);
     }

@@ -29,10 +29,10 @@ final class InjectionSequence {
         this.siblings = siblings;
     }
 
-    /** {@code remainingWait} is the time for which the workflow's own wait postpones the event that releases the injection. */
-    ActiveInjection startNext(ActionContext context, Duration remainingWait) {
+    /** {@code releaseDelay} is the time for which the workflow's own wait postpones the event that releases the injection. */
+    ActiveInjection startNext(ActionContext context, Duration releaseDelay) {
         started.forEach(ActiveInjection::observeNextPoint);
-        started.add(new ActiveInjection(experiment, started.size(), context, siblings, remainingWait));
+        started.add(new ActiveInjection(experiment, started.size(), context, siblings, releaseDelay));
         return started.getLast();
     }
 
@@ -50,6 +50,10 @@ final class InjectionSequence {
     /** Returns whether an injection after the next one has {@code point}. */
     boolean hasLaterPoint(Point point) {
         return planned.stream().skip(started.size() + 1).map(Injection::point).anyMatch(point::equals);
+    }
+
+    Injection getNextInjection() {
+        return planned.get(started.size());
     }
 
     Optional<Point> findNextPoint() {

@@ -337,15 +337,8 @@ final class Interpreter implements CellListener, MessageInterceptor {
         gateHolds.clearEntryAges();
         notifyAll();
         return injections.startNext(
-                new ActionContext(
-                        cell,
-                        times,
-                        holds,
-                        workflow,
-                        background,
-                        injections.findNextPoint().orElseThrow(),
-                        trigger),
-                waits.getRemainingWait());
+                new ActionContext(cell, times, holds, workflow, background, injections.getNextInjection(), trigger),
+                waits.getReleaseDelay());
     }
 
     /** Returns whether the experiment would hold {@code gate} if it had no siblings. */

@@ -5,6 +5,7 @@ import dev.effectcert.experiment.interpreter.state.Stopwatch;
 import dev.effectcert.experiment.interpreter.state.TestedSchedule;
 import dev.effectcert.experiment.interpreter.state.TestedWorkflow;
 import dev.effectcert.plan.HoldTimes;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.WaitKind;
 import java.time.Duration;
@@ -65,13 +66,14 @@ final class WaitDriver {
         return times.getHoldTimeout().plus(times.getLongestWait(kind));
     }
 
-    /** Returns for how long the wait itself will still keep the next step from its gate, or the workflow from its point. */
-    Duration getRemainingWait() {
-        boolean endsAtPoint = injections.hasLaterPoint(Point.WAIT) || injections.hasLaterPoint(Point.WAIT_END);
-        Duration wait = endsAtPoint
-                ? times.getLongestWait(kind)
-                : kind == WaitKind.TICK ? Duration.ZERO : times.getWaitTime(kind);
-        return hasWaited(wait) ? Duration.ZERO : hasEffect ? wait.minus(sinceFirstEffect.getElapsedTime()) : wait;
+    /** Returns by how much the wait can postpone the event that releases the next injection. A recovery may start a timer again. */
+    Duration getReleaseDelay() {
+        if (injections.hasLaterPoint(Point.WAIT) || injections.hasLaterPoint(Point.WAIT_END)) {
+            return times.getLongestWait(kind);
+        }
+        return kind == WaitKind.TICK || injections.isNextAction(ActionKind.HOLD_STEP)
+                ? Duration.ZERO
+                : times.getWaitTime(kind);
     }
 
     /** Returns how long after an effect the next one is overdue. */

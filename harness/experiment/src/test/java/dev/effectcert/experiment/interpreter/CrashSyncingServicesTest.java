@@ -37,11 +37,11 @@ class CrashSyncingServicesTest {
     }
 
     @Test
-    void shouldCrashAnEngineThatWaitsForItsSyncBeforeALeaseCanEnd() {
-        cell.syncHold.hasHeldSync = true;
+    void shouldGiveASlowEngineAllOfRecoveryDeadlineToReportTheCompletion() {
+        cell.advanceClock(7990);
+        assertThat(cell.calls).doesNotContain("crash services");
 
-        cell.advanceClock(Math.toIntExact(
-                cell.getManifest().timings().takeoverTimeout().dividedBy(2).toMillis()));
+        cell.advanceClock(10);
 
         assertThat(cell.calls).contains("crash services");
     }

@@ -19,6 +19,7 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
+import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
@@ -453,6 +454,11 @@ final class FakeCell implements Cell, Interception {
     }
 
     @Override
+    public NodeId getServingMember(Backend backend) {
+        return NodeId.ofMember(backend.service(), 1);
+    }
+
+    @Override
     public MemberLockstep startMemberLockstep(CellWorkflow workflow) {
         return lockstep;
     }
@@ -463,8 +469,12 @@ final class FakeCell implements Cell, Interception {
     }
 
     @Override
-    public CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step) {
-        return injectFault(kind + (member == null ? " of all members" : " of member " + member.index()), -1);
+    public CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, @Nullable Backend backend, int step) {
+        return injectFault(
+                kind
+                        + (member == null ? " of all members" : " of member " + member.index())
+                        + (backend == null ? "" : " of " + backend.service()),
+                -1);
     }
 
     @Override

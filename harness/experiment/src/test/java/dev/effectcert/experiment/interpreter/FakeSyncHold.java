@@ -3,17 +3,12 @@ package dev.effectcert.experiment.interpreter;
 import dev.effectcert.experiment.cell.api.SyncHold;
 
 final class FakeSyncHold implements SyncHold {
-    boolean hasHeldSync;
+
     boolean isReleased;
 
     @Override
     public boolean isInEffect() {
         return true;
-    }
-
-    @Override
-    public boolean hasHeldSync() {
-        return hasHeldSync;
     }
 
     @Override

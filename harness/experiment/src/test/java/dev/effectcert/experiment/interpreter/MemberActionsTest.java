@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionInapplicable;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.plan.experiment.ActionKind;
+import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.topology.NodeId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,22 @@ class MemberActionsTest {
         cell.enterGate(1, 0);
 
         assertThat(cell.calls).contains("CRASH of member 2");
+    }
+
+    @Test
+    void shouldHoldAndCrashTheServingMemberOfABackend() {
+        FakeCell cell = new FakeCell(new Injection(
+                GATE,
+                ActionKind.CRASH_UNREPLICATED_MEMBER,
+                Release.AT_ONCE,
+                null,
+                new Backend("database", List.of("proxy"))));
+
+        cell.enterGate(1, 0);
+        cell.advanceClock(10);
+
+        assertThat(cell.calls)
+                .containsSubsequence("PARTITION of all members of database", "CRASH of member 1 of database");
     }
 
     @Test

@@ -61,7 +61,9 @@ public final class Enumerator {
         streamFixedExperiments(manifest, trace)
                 .filter(experiment -> isRequired(manifest, experiment, trace))
                 .forEach(experiments::add);
-        experiments.addAll(MemberEnumerator.listExperiments(manifest, trace));
+        List<Experiment> memberExperiments = MemberEnumerator.listExperiments(manifest, trace);
+        experiments.addAll(memberExperiments);
+        experiments.addAll(BackendEnumerator.listExperiments(manifest, trace, memberExperiments));
         return experiments;
     }
 

@@ -7,6 +7,7 @@ import dev.effectcert.protocol.manifest.Manifest;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The experiments in which each crash is a loss of power. A pass needs them. */
@@ -54,14 +55,21 @@ final class PowerLossEnumerator {
                         && SINGLE_CRASHES.contains(first.action()));
     }
 
-    /** A store that syncs in the background may do so just before any other crash. It may also forget the whole workflow. */
+    /** A store that syncs in the background may do so just before any other crash. It may also forget the whole workflow.
+     * A periodic commit that blocks the store can precede the completion by chance, so the experiment runs several times. */
     private static Stream<Experiment> streamHeldSyncs(Manifest manifest) {
         return manifest.services().isEmpty()
                 ? Stream.empty()
-                : Stream.of(createExperiment(
-                        TWO_STEPS,
-                        new Injection(
-                                Point.atStep(Point.Kind.EFFECT, 1), ActionKind.CRASH_SYNCING_SERVICES, Release.AT_ONCE),
-                        new Injection(Point.COMPLETION, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE)));
+                : IntStream.range(0, Experiment.HOST_COUNT)
+                        .mapToObj(
+                                createExperiment(
+                                                TWO_STEPS,
+                                                new Injection(
+                                                        Point.atStep(Point.Kind.EFFECT, 1),
+                                                        ActionKind.CRASH_SYNCING_SERVICES,
+                                                        Release.AT_ONCE),
+                                                new Injection(
+                                                        Point.COMPLETION, ActionKind.SUBMIT_AGAIN, Release.AT_ONCE))
+                                        ::withRepetition);
     }
 }

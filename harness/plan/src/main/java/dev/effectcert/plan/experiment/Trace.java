@@ -12,6 +12,7 @@ import java.util.Objects;
  * @param workflowVisible whether a message contained the workflow's id, which TLS prevents
  * @param dispatchDiffers whether a dispatched claim sent a request that no production claim did
  * @param idleShapes the sorted shapes of the replies to hosts that have no workflow; absent before version 0.6.0
+ * @param backends the services behind others that can fail over; absent before version 0.6.0
  */
 public record Trace(
         Experiment base,
@@ -19,7 +20,8 @@ public record Trace(
         List<Point> backgroundPoints,
         boolean workflowVisible,
         boolean dispatchDiffers,
-        List<String> idleShapes) {
+        List<String> idleShapes,
+        List<Backend> backends) {
     /** It runs once after the trace of the plain workflow, and gives {@code dispatchDiffers}. */
     public static final Experiment DISPATCHED_WORKFLOW = new Experiment(
             WorkflowShape.TWO_STEPS,
@@ -28,6 +30,17 @@ public record Trace(
 
     public Trace {
         idleShapes = Objects.requireNonNullElse(idleShapes, List.of());
+        backends = Objects.requireNonNullElse(backends, List.of());
+    }
+
+    public Trace(
+            Experiment base,
+            List<Point> points,
+            List<Point> backgroundPoints,
+            boolean workflowVisible,
+            boolean dispatchDiffers,
+            List<String> idleShapes) {
+        this(base, points, backgroundPoints, workflowVisible, dispatchDiffers, idleShapes, List.of());
     }
 
     public Trace(
@@ -41,6 +54,10 @@ public record Trace(
 
     public Trace(Experiment base, List<Point> points, boolean workflowVisible, boolean dispatchDiffers) {
         this(base, points, List.of(), workflowVisible, dispatchDiffers);
+    }
+
+    public Trace withBackends(List<Backend> otherBackends) {
+        return new Trace(base, points, backgroundPoints, workflowVisible, dispatchDiffers, idleShapes, otherBackends);
     }
 
     /** Returns whether every run of {@code base} should reach {@code point}. */

@@ -64,6 +64,7 @@ class MemberEnumeratorTest {
                 .extracting(Injection::describeAction)
                 .containsExactlyInAnyOrder(
                         "crash member 2 of store",
+                        "crash member 2 of store, after holding the links between members until the workflow is complete",
                         "crash member 2 of store for longer than a lease",
                         "pause member 2 of store for longer than a lease",
                         "isolate member 2 of store from the other members for longer than a lease");

@@ -24,6 +24,9 @@ public final class MemberMonitor {
     private final Map<NodeId, NodeId> servingMembersByClient = new ConcurrentHashMap<>();
     private final Map<NodeId, NodeId> contactedMembersByClient = new ConcurrentHashMap<>();
 
+    private final Map<String, NodeId> servingMembersByBackend = new ConcurrentHashMap<>();
+    private final Map<String, NodeId> contactedMembersByBackend = new ConcurrentHashMap<>();
+
     public MemberMonitor(Recorder recorder) {
         this.recorder = recorder;
     }
@@ -48,6 +51,12 @@ public final class MemberMonitor {
         return Optional.ofNullable(servingMembersByClient.getOrDefault(client, contactedMembersByClient.get(client)));
     }
 
+    /** Returns the member of {@code service} that another service sent the latest workflow id or, if none has shown one, the latest data. */
+    public Optional<NodeId> findServingMember(String service) {
+        return Optional.ofNullable(
+                servingMembersByBackend.getOrDefault(service, contactedMembersByBackend.get(service)));
+    }
+
     /** Lists the members that have served any workflow. */
     public Set<NodeId> listServingMembers() {
         return Set.copyOf(servingMembers);
@@ -66,6 +75,9 @@ public final class MemberMonitor {
             return;
         }
         servingMembersByClient.put(client, member);
+        if (!client.namesHost()) {
+            servingMembersByBackend.put(Objects.requireNonNull(member.service()), member);
+        }
         MemberServed record = new MemberServed(client, member, (int) workflow, isPush ? true : null);
         if (records.add(record)) {
             servingMembers.add(member);
@@ -92,6 +104,9 @@ public final class MemberMonitor {
         public void onData(boolean fromClient, ByteBuf data) {
             if (!servingMembersByClient.containsKey(client)) {
                 contactedMembersByClient.put(client, member);
+            }
+            if (fromClient && !client.namesHost()) {
+                contactedMembersByBackend.put(Objects.requireNonNull(member.service()), member);
             }
             if (fromClient && !hasSentData && !client.namesHost()) {
                 hasSentData = true;

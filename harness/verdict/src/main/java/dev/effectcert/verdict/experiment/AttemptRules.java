@@ -27,6 +27,7 @@ public final class AttemptRules {
                         ? attempt
                         : new HoldPremise(times, new AttemptRecords(attempt))
                                 .findProblem()
+                                .or(() -> new TargetPremise(new AttemptRecords(attempt)).findProblem())
                                 .or(() -> settlement.findProblem(attempt))
                                 .map(problem -> attempt.withStatus(Status.PREMISE_NOT_MET, problem))
                                 .orElse(attempt))

@@ -13,7 +13,9 @@ import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.HoldTimes;
 import dev.effectcert.plan.RequiredHolds;
+import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.time.Duration;
@@ -56,7 +58,11 @@ record HoldPremise(HoldTimes times, AttemptRecords records) {
     private Optional<String> findProblem(Progress progress) {
         Experiment experiment = records.attempt().experiment();
         RequiredHolds holds = RequiredHolds.forInjection(times, experiment, progress.index());
-        if (!isReleaseDue(experiment.injections().get(progress.index()).release(), holds, progress)) {
+        Injection injection = experiment.injections().get(progress.index());
+        // Its crash follows the release, and must find a completion that was reported without a sync.
+        Release release =
+                injection.action() == ActionKind.CRASH_SYNCING_SERVICES ? Release.COMPLETION : injection.release();
+        if (!isReleaseDue(release, holds, progress)) {
             return Optional.of("fault %d ended before its release was due".formatted(progress.index() + 1));
         }
         return isOwnerHeld(holds.ownerHold(), progress)

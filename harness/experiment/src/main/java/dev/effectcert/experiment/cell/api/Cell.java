@@ -4,6 +4,7 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.gateway.PendingResponse;
 import dev.effectcert.plan.Fault;
+import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.WorkflowStatus;
 import dev.effectcert.protocol.manifest.Manifest;
@@ -83,11 +84,14 @@ public interface Cell {
     /** Returns the member whose link with {@code host} last carried a workflow's id. */
     NodeId getServingMember(int host);
 
+    /** Returns the member of {@code backend} that got the latest workflow id from another service. */
+    NodeId getServingMember(Backend backend);
+
     /** Returns whether any member has ever connected to another. */
     boolean hasMemberLinks();
 
     /** Crashes, pauses or isolates {@code member}. If it is null, a partition holds the links between all members. */
-    CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, int step);
+    CellFault injectMemberFault(Fault.Kind kind, @Nullable NodeId member, @Nullable Backend backend, int step);
 
     /** Withholds {@code ack}, from {@link CellListener#onAttemptStored}. Healing closes its connection. */
     CellFault withholdAck(Sender sender, int step, PendingResponse ack);
