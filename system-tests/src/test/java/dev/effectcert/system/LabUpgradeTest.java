@@ -84,7 +84,7 @@ class LabUpgradeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.2.0, 2", "0.3.0, 3", "0.4.0, 4"})
+    @CsvSource({"0.2.0, 2", "0.3.0, 3", "0.4.0, 4", "0.5.0, 5"})
     void shouldKeepPublishedVerdictsAndRerunTheInterruptedRunWithoutJudgingIt(String version, int rulesVersion)
             throws Exception {
         Path lab = extractFixture(version);
@@ -113,7 +113,7 @@ class LabUpgradeTest {
                     });
 
             Path output = fetchRun(client, published);
-            assertThat(output.resolve("logs/host-7.log")).exists();
+            assertThat(output.resolve("logs")).isDirectoryRecursivelyContaining("glob:**/host-7.log");
             assertThat(output.resolve("logs/missing-logs.txt")).doesNotExist();
             RunVerifier.Result result = RunVerifier.verifyDirectory(output, null);
             assertThat(result.verdict())

@@ -155,7 +155,7 @@ public final class RunExecution implements AutoCloseable {
 
     private void runTasks() throws IOException, InterruptedException {
         // It holds its records until the seal, so every takeover before that counts against it.
-        if (!createCounter(Task.PROVISIONAL_JUDGMENT).beginAttempt()) {
+        if (files.predatesUpgrade() || !createCounter(Task.PROVISIONAL_JUDGMENT).beginAttempt()) {
             judge.disableProvisionalJudge();
         }
         String scheduleDigest = plan.computeScheduleDigest();

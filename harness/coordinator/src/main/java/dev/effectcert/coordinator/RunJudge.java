@@ -127,7 +127,7 @@ public final class RunJudge implements AutoCloseable {
      */
     public List<WorkResult> judgeTask(TaskRecord fencedTask) throws IOException, InterruptedException {
         Bundle evidence = getExporter(fencedTask).exportSealed(fencedTask.seals(), outageTimeout);
-        JudgedTask judged = runJudgment(evidence);
+        JudgedTask judged = evidence.hasCurrentFormat() ? runJudgment(evidence) : null;
         if (judged == null) {
             // No other task can make up for this one, so judgeRun tries it again.
             return Collections.nCopies(fencedTask.attempts().size(), WorkResult.BLOCKED);
