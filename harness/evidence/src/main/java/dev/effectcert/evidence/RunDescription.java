@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param cellAgentCount only in data of earlier releases: how many of the agents, the last ones, held only cells
  * @param task null unless this describes one task of a run
  * @param sharedNetworkCause why the hosts and services share the machine's network and files; null if each has namespaces
+ * @param earlierFindings what earlier runs of the build had left undecided when this one started; null if nothing
  */
 public record RunDescription(
         String runId,
@@ -49,7 +50,8 @@ public record RunDescription(
         @Nullable List<Experiment> replayBatch,
         @Nullable Integer cellAgentCount,
         @Nullable Task task,
-        @Nullable String sharedNetworkCause) {
+        @Nullable String sharedNetworkCause,
+ @Nullable List<String> earlierFindings) {
 
     /** The index of the agent that runs the services of a main deployment. */
     public static final int SERVICE_AGENT = 0;
@@ -90,12 +92,18 @@ public record RunDescription(
                 null,
                 null,
                 null,
-                null);
+                null,
+ null);
     }
 
     public RunDescription withUpgradeFrom(@Nullable PreviousBuild build) {
         ObjectNode tree = Json.MAPPER.valueToTree(this);
         return Json.MAPPER.convertValue(tree.set("upgradeFrom", Json.MAPPER.valueToTree(build)), RunDescription.class);
+    }
+
+    public RunDescription withEarlierFindings(List<String> findings) {
+        ObjectNode tree = Json.MAPPER.valueToTree(this);
+        return findings.isEmpty() ? this : Json.MAPPER.convertValue(tree.set("earlierFindings", Json.MAPPER.valueToTree(findings)), RunDescription.class);
     }
 
     /** A pass needs all of these under any profile, since the certificate names both builds. */
@@ -130,7 +138,7 @@ public record RunDescription(
                 batch,
                 cellAgentCount,
                 task,
-                sharedNetworkCause);
+                sharedNetworkCause, earlierFindings);
     }
 
     /** Describes a task of this run. It is recorded like a run of its own, whose agents are the task's members. */
@@ -154,7 +162,7 @@ public record RunDescription(
                 replayBatch,
                 null,
                 newTask,
-                sharedNetworkCause);
+                sharedNetworkCause, null);
     }
 
     /** Returns the id under which the witness stores the streams of a task. */
@@ -192,7 +200,7 @@ public record RunDescription(
                 replayBatch,
                 cellAgentCount,
                 task,
-                cause);
+                cause, earlierFindings);
     }
 
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */

@@ -1,5 +1,7 @@
 package dev.effectcert.report;
 
+import org.junit.jupiter.api.Test;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -38,5 +40,17 @@ class ExclusionsTest {
         assertThat(exclusions)
                 .filteredOn(text -> text.startsWith("Clock skew above"))
                 .containsExactly("Clock skew above " + expectedLimit + ".");
+    }
+
+    @Test
+    void shouldFirstNameWhatAnEarlierRunLeftUndecided(@TempDir Path directory) throws IOException {
+        Verdict verdict = SampleRun.writeEvidence(directory, 1, 0);
+        RunDescription run = RunOutput.openEvidence(directory).getRun().withEarlierFindings(List.of("Run a, finding U1: Step 3"));
+
+        Certificate certificate = Certificate.create(verdict, run, Map.of());
+
+        assertThat(certificate.exclusions().getFirst()).endsWith("Run a, finding U1: Step 3");
+        assertThat(certificate.matchesVerdict(verdict, run)).isTrue();
+        assertThat(certificate.matchesVerdict(verdict, RunOutput.openEvidence(directory).getRun())).isFalse();
     }
 }

@@ -1,5 +1,6 @@
 package dev.effectcert.cli.client;
 
+import java.util.stream.Collectors;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.task.Capacity;
@@ -81,11 +82,14 @@ final class StatusText {
     static String formatHistory(BuildHistory history) {
         Outcome outcome = history.outcome();
         int unlistedCount = history.runCount() - history.runs().size();
-        return "Build %s: %s, %s\n\n%s%s"
+        return "Build %s: %s, %s\n%s\n%s%s"
                 .formatted(
                         history.buildDigest(),
                         outcome == null ? "no verdict yet" : outcome.getCode(),
                         history.certified() ? "certified" : "not certified",
+                        history.undecidedFindings().stream()
+                                .map(finding -> "Undecided: " + TerminalText.escapeControls(finding) + "\n")
+                                .collect(Collectors.joining()),
                         formatRuns(history.runs()),
                         unlistedCount == 0 ? "" : unlistedCount + " older runs are not listed\n");
     }

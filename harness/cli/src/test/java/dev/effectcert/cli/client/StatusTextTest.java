@@ -1,5 +1,6 @@
 package dev.effectcert.cli.client;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.lab.api.BuildHistory;
@@ -12,7 +13,14 @@ class StatusTextTest {
     @ParameterizedTest
     @CsvSource({"true, certified", "false, not certified"})
     void shouldSayWhetherAPassingBuildIsCertified(boolean isCertified, String expectedText) {
-        assertThat(StatusText.formatHistory(new BuildHistory("sha256:0", Outcome.PASS, isCertified, 0, List.of())))
+        assertThat(StatusText.formatHistory(new BuildHistory("sha256:0", Outcome.PASS, isCertified, 0, List.of(), List.of())))
                 .startsWith("Build sha256:0: pass, " + expectedText + "\n");
+    }
+
+    @Test
+    void shouldNameTheUndecidedFindingsOfACertifiedBuild() {
+        BuildHistory history = new BuildHistory("sha256:0", Outcome.PASS, true, 0, List.of(), List.of("Run a, finding U1: Step 3"));
+
+        assertThat(StatusText.formatHistory(history)).contains("Undecided: Run a, finding U1: Step 3\n");
     }
 }

@@ -1,5 +1,8 @@
 package dev.effectcert.lab.api;
 
+import java.util.Set;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.Finding;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rerunId the run that the lab queued because this one could not be judged, or not by the current rules
  * @param rulesVersion that of the verdict; null if a release before 0.4.0 finished the run
  * @param warnings what the results lack, and why the verdict may be outdated
+ * @param undecidedFindings the first repeats and missing effects that the verdict could neither excuse nor count
  */
 public record Completion(
         Instant finishedAt,
@@ -30,12 +34,17 @@ public record Completion(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<String> warnings,
 
-        @Nullable Integer rulesVersion) {
+        @Nullable Integer rulesVersion,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<String> undecidedFindings) {
     // An engine's text must not make the run's record too large for the registry.
     private static final int MAX_TEXT_LENGTH = 8192;
     private static final int MAX_WARNING_LENGTH = 512;
     private static final int MAX_WARNINGS = 32;
 
+    private static final int MAX_UNDECIDED_FINDINGS = 5;
+    private static final Set<Reason> UNDECIDED_REASONS = Set.of(Reason.UNDETERMINED_REPEAT, Reason.UNDETERMINED_LOSS);
     private static final String OTHER_VERDICT_WARNING =
             "After a restore from older disks, this run has another verdict too: ";
 
@@ -58,7 +67,7 @@ public record Completion(
             @Nullable String abortCause,
             @Nullable String rerunId,
             List<String> warnings) {
-        this(finishedAt, outcome, certifying, summary, evidenceDigest, abortCause, rerunId, warnings, null);
+        this(finishedAt, outcome, certifying, summary, evidenceDigest, abortCause, rerunId, warnings, null, List.of());
     }
 
     public static Completion summarizeVerdict(
@@ -72,7 +81,7 @@ public record Completion(
                 abortCause,
                 rerunId,
                 warnings,
-                verdict.rulesVersion());
+                verdict.rulesVersion(), describeUndecidedFindings(verdict));
     }
 
     public Completion withWarning(String warning) {
@@ -85,7 +94,7 @@ public record Completion(
                 abortCause,
                 rerunId,
                 Stream.concat(Stream.of(warning), warnings.stream()).toList(),
-                rulesVersion);
+                rulesVersion, undecidedFindings);
     }
 
     public Completion withOtherVerdict(Outcome otherOutcome, String receiptName) {
@@ -109,7 +118,22 @@ public record Completion(
                 abortCause,
                 newRerunId,
                 warnings,
-                rulesVersion);
+                rulesVersion, undecidedFindings);
+    }
+
+    private static List<String> describeUndecidedFindings(Verdict verdict) {
+        List<Finding> findings = Stream.concat(
+                        Stream.ofNullable(verdict.coverage().tasks()).flatMap(tasks -> tasks.undecidedFindings().stream()),
+                        verdict.requirements().stream()
+                                .flatMap(row -> row.findings().stream())
+                                .filter(finding -> UNDECIDED_REASONS.contains(finding.reason())))
+                .toList();
+        Stream<String> listed = findings.stream()
+                .limit(MAX_UNDECIDED_FINDINGS)
+                .map(finding -> truncateText("Run %s, finding %s: %s".formatted(verdict.runId(), finding.id(), finding.message()), MAX_WARNING_LENGTH));
+        return findings.size() > MAX_UNDECIDED_FINDINGS
+                ? Stream.concat(listed, Stream.of("Run " + verdict.runId() + " has more such findings in its verdict.json.")).toList()
+                : listed.toList();
     }
 
     private static String truncateText(String text, int maxLength) {

@@ -217,7 +217,8 @@ final class RunWorker {
                 .withUpgradeFrom(lab.builds()
                         .findPreviousBuild(spec)
                         .map(RunDirectories::describePreviousBuild)
-                        .orElse(null));
+                        .orElse(null))
+.withEarlierFindings(UndecidedFindings.listFindings(lab.store(), spec.submission()));
         Placement placement = Placement.createForShards(StepTokens.generateKey(), config.listShardAddresses());
         return new RunRegistration(run, placement.encodeJson(), allocation.startedAt());
     }

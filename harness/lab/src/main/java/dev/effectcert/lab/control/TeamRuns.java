@@ -112,7 +112,7 @@ public final class TeamRuns {
                 .toList();
         BuildSummary summary = summarizeBuild(runs);
         return new BuildHistory(
-                buildDigest, summary.outcome(), summary.certified(), runs.size(), describeRuns(listedRuns));
+                buildDigest, summary.outcome(), summary.certified(), runs.size(), describeRuns(listedRuns), UndecidedFindings.listFindings(runs.stream()));
     }
 
     /** Lists the newest builds that match {@code query}. */

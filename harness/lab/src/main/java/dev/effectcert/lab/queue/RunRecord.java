@@ -26,7 +26,7 @@ public record RunRecord(
         @Nullable String rejection,
         boolean rolledBack,
         @Nullable String cancelledBy) {
-    public static final DocumentFormat<RunRecord> FORMAT = new DocumentFormat<>(RunRecord.class, 2, 5);
+    public static final DocumentFormat<RunRecord> FORMAT = new DocumentFormat<>(RunRecord.class, 2, 6);
 
     public static RunRecord createQueued(RunSpec spec) {
         return new RunRecord(spec, null, false, RunArchives.NONE, null, null, false, null);

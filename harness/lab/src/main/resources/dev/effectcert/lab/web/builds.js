@@ -75,7 +75,7 @@ function describeOutcome(outcome) {
  * @returns {Promise<HTMLElement[]>}
  */
 export async function loadBuildView(buildDigest) {
-  const { outcome, certified, runs } = await fetchBuild(buildDigest);
+  const { outcome, certified, runs, undecidedFindings } = await fetchBuild(buildDigest);
   return [
     createElement(
       "section",
@@ -90,6 +90,7 @@ export async function loadBuildView(buildDigest) {
             className: "notice fail",
           }),
         outcome === "pass" && !certified && createElement("p", describeOutcome(outcome), { className: "notice" }),
+        undecidedFindings.map((text) => createElement("p", `Undecided: ${text}`, { className: "notice blocked" })),
         createElement(
           "p",
           createElement("a", "Compare with another build", {

@@ -96,6 +96,7 @@ interface BuildHistory {
   outcome?: Outcome;
   certified: boolean;
   runs: RunStatus[];
+  undecidedFindings: string[];
 }
 interface BuildSummary {
   submission: Submission;

@@ -91,6 +91,6 @@ class TeamRunsTest {
         return run.withCompletion(
                 new RunArchives.Archive("", 0),
                 new Completion(
-                        Instant.EPOCH, outcome, isCertifying, "", "", null, rerunId, List.of(), Verdict.RULES_VERSION));
+                        Instant.EPOCH, outcome, isCertifying, "", "", null, rerunId, List.of(), Verdict.RULES_VERSION, List.of()));
     }
 }
