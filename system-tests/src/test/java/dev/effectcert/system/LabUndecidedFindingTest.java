@@ -1,21 +1,22 @@
 package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Timeout;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.lab.api.Completion;
+import dev.effectcert.protocol.Json;
+import dev.effectcert.report.RunOutput;
+import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.Verdict;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
-import dev.effectcert.verdict.Verdict;
-import dev.effectcert.report.RunOutput;
-import dev.effectcert.lab.api.Completion;
-import java.util.List;
-import dev.effectcert.protocol.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.effectcert.verdict.Finding;
-import java.util.stream.Stream;
-import dev.effectcert.verdict.Reason;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(900)
 @Tag("long")
@@ -40,8 +41,12 @@ class LabUndecidedFindingTest {
             Path later = executeCancelledRun(lab);
 
             String expected = "Run " + earlier.runId() + ", finding U1: Step 3 ran twice.";
-            assertThat(lab.client.getHistory(earlier.buildDigest()).undecidedFindings()).containsExactly(expected);
-            assertThat(Json.MAPPER.readTree(later.resolve("certificate.json").toFile()).at("/exclusions/0").asText())
+            assertThat(lab.client.getHistory(earlier.buildDigest()).undecidedFindings())
+                    .containsExactly(expected);
+            assertThat(Json.MAPPER
+                            .readTree(later.resolve("certificate.json").toFile())
+                            .at("/exclusions/0")
+                            .asText())
                     .endsWith(expected);
             assertThat(later.resolve("report.html")).content().contains(expected);
         }
@@ -61,7 +66,8 @@ class LabUndecidedFindingTest {
                 .withObject("tasks")
                 .putPOJO(
                         "undecidedFindings",
-                        Finding.numberFindings("U", Stream.of(Finding.createForRun(Reason.UNJUSTIFIED_REPEAT, "Step 3 ran twice."))));
+                        Finding.numberFindings(
+                                "U", Stream.of(Finding.createForRun(Reason.UNJUSTIFIED_REPEAT, "Step 3 ran twice."))));
         return Verdict.decodeJson(Json.encode(tree));
     }
 }

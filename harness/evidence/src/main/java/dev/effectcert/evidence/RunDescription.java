@@ -51,7 +51,7 @@ public record RunDescription(
         @Nullable Integer cellAgentCount,
         @Nullable Task task,
         @Nullable String sharedNetworkCause,
- @Nullable List<String> earlierFindings) {
+        @Nullable List<String> earlierFindings) {
 
     /** The index of the agent that runs the services of a main deployment. */
     public static final int SERVICE_AGENT = 0;
@@ -93,7 +93,7 @@ public record RunDescription(
                 null,
                 null,
                 null,
- null);
+                null);
     }
 
     public RunDescription withUpgradeFrom(@Nullable PreviousBuild build) {
@@ -103,7 +103,10 @@ public record RunDescription(
 
     public RunDescription withEarlierFindings(List<String> findings) {
         ObjectNode tree = Json.MAPPER.valueToTree(this);
-        return findings.isEmpty() ? this : Json.MAPPER.convertValue(tree.set("earlierFindings", Json.MAPPER.valueToTree(findings)), RunDescription.class);
+        return findings.isEmpty()
+                ? this
+                : Json.MAPPER.convertValue(
+                        tree.set("earlierFindings", Json.MAPPER.valueToTree(findings)), RunDescription.class);
     }
 
     /** A pass needs all of these under any profile, since the certificate names both builds. */
@@ -138,7 +141,8 @@ public record RunDescription(
                 batch,
                 cellAgentCount,
                 task,
-                sharedNetworkCause, earlierFindings);
+                sharedNetworkCause,
+                earlierFindings);
     }
 
     /** Describes a task of this run. It is recorded like a run of its own, whose agents are the task's members. */
@@ -162,7 +166,8 @@ public record RunDescription(
                 replayBatch,
                 null,
                 newTask,
-                sharedNetworkCause, null);
+                sharedNetworkCause,
+                null);
     }
 
     /** Returns the id under which the witness stores the streams of a task. */
@@ -200,7 +205,8 @@ public record RunDescription(
                 replayBatch,
                 cellAgentCount,
                 task,
-                cause, earlierFindings);
+                cause,
+                earlierFindings);
     }
 
     /** Draws the plan for a run that starts now. A recorded run has {@link EvidenceSource#getPlan}. */

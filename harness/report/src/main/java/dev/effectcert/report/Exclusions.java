@@ -42,7 +42,8 @@ final class Exclusions {
         Manifest manifest = run.manifest();
         List<String> exclusions = new ArrayList<>();
         if (run.earlierFindings() != null) {
-            run.earlierFindings().forEach(finding -> exclusions.add("Undecided in an earlier run of this build. " + finding));
+            run.earlierFindings()
+                    .forEach(finding -> exclusions.add("Undecided in an earlier run of this build. " + finding));
         }
         if (run.profile().findExperiments().isEmpty() || verdict.counts().experiments() == 0) {
             exclusions.add("Faults at each of the engine's own messages: no such experiment landed in this run.");

@@ -1,7 +1,5 @@
 package dev.effectcert.report;
 
-import org.junit.jupiter.api.Test;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,6 +11,8 @@ import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,12 +45,15 @@ class ExclusionsTest {
     @Test
     void shouldFirstNameWhatAnEarlierRunLeftUndecided(@TempDir Path directory) throws IOException {
         Verdict verdict = SampleRun.writeEvidence(directory, 1, 0);
-        RunDescription run = RunOutput.openEvidence(directory).getRun().withEarlierFindings(List.of("Run a, finding U1: Step 3"));
+        RunDescription run =
+                RunOutput.openEvidence(directory).getRun().withEarlierFindings(List.of("Run a, finding U1: Step 3"));
 
         Certificate certificate = Certificate.create(verdict, run, Map.of());
 
         assertThat(certificate.exclusions().getFirst()).endsWith("Run a, finding U1: Step 3");
         assertThat(certificate.matchesVerdict(verdict, run)).isTrue();
-        assertThat(certificate.matchesVerdict(verdict, RunOutput.openEvidence(directory).getRun())).isFalse();
+        assertThat(certificate.matchesVerdict(
+                        verdict, RunOutput.openEvidence(directory).getRun()))
+                .isFalse();
     }
 }

@@ -12,17 +12,22 @@ import dev.effectcert.witness.reader.ShardUnavailableException;
 import dev.effectcert.witness.reader.StreamInspector;
 import dev.effectcert.witness.rpc.RemoteReplica;
 import dev.effectcert.witness.rpc.StreamKey;
+import dev.effectcert.witness.rpc.StreamState;
 import dev.effectcert.witness.rpc.VertxScheduler;
 import dev.effectcert.witness.writer.QuorumWriter;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -88,13 +93,21 @@ public final class WitnessClient {
 
     /** Like {@link #exportBundle}, but copies only what {@code writer} has not written yet. */
     public Bundle exportSealed(BundleWriter writer, List<StreamSeal> seals, Duration timeout) throws IOException {
+        RunDescription run = writer.getRun();
         Queue<StreamId> unavailableStreams = new ConcurrentLinkedQueue<>();
         try (Connections connections = borrowConnections()) {
             Bundle bundle = writer.writeSealed(
-                    seals, createSupplier(connections, writer.getRun(), timeout, unavailableStreams::add));
+                    seals, createSupplier(connections, run, timeout, Map.of(), unavailableStreams::add));
+            Map<StreamId, Long> writerIds = findSealedWriters(connections, bundle, seals, timeout);
+            if (!writerIds.isEmpty()) {
+                writerIds.keySet().forEach(writer::discardStream);
+                unavailableStreams.clear();
+                bundle = writer.writeSealed(
+                        seals, createSupplier(connections, run, timeout, writerIds, unavailableStreams::add));
+            }
             if (!unavailableStreams.isEmpty()) {
                 throw new ShardUnavailableException("cannot read stream %s of %s within %d ms"
-                        .formatted(unavailableStreams.peek(), writer.getRun().runId(), timeout.toMillis()));
+                        .formatted(unavailableStreams.peek(), run.runId(), timeout.toMillis()));
             }
             return bundle;
         }
@@ -103,7 +116,8 @@ public final class WitnessClient {
     /** Like {@link #exportSealed}, but waits for no replica. The bundle reports a stream that is unavailable as defective. */
     public Bundle exportAvailable(BundleWriter writer, List<StreamSeal> seals) throws IOException {
         try (Connections connections = borrowConnections()) {
-            return writer.writeSealed(seals, createSupplier(connections, writer.getRun(), Duration.ZERO, _ -> {}));
+            return writer.writeSealed(
+                    seals, createSupplier(connections, writer.getRun(), Duration.ZERO, Map.of(), _ -> {}));
         }
     }
 
@@ -111,7 +125,8 @@ public final class WitnessClient {
     public Bundle exportUnsealed(BundleWriter writer, Consumer<EvidenceRecord> listener) throws IOException {
         try (Connections connections = borrowConnections()) {
             // No retries: a later export fetches whatever is unavailable now.
-            BundleWriter.StreamSupplier supplier = createSupplier(connections, writer.getRun(), Duration.ZERO, _ -> {});
+            BundleWriter.StreamSupplier supplier =
+                    createSupplier(connections, writer.getRun(), Duration.ZERO, Map.of(), _ -> {});
             return writer.writeUnsealed((chain, batchCount, sink) -> supplier.extendStream(chain, batchCount, batch -> {
                 sink.acceptBatch(batch);
                 batch.decodeRecords(listener);
@@ -119,12 +134,34 @@ public final class WitnessClient {
         }
     }
 
+    /** An empty disk copies either of two writers, so the one that two replicas have need not be the one that was sealed. */
+    private static Map<StreamId, Long> findSealedWriters(
+            Connections connections, Bundle export, List<StreamSeal> seals, Duration timeout) throws IOException {
+        Set<StreamSeal> exportedEnds = Set.copyOf(export.listExportedEnds());
+        Map<StreamId, Long> writerIds = new HashMap<>();
+        for (StreamSeal seal : seals) {
+            // A stream of which nothing was read has no wrong writer, and its shard may be down.
+            if (!exportedEnds.contains(seal) && Files.size(export.getStreamPath(seal.stream())) > 0) {
+                connections
+                        .createClient(seal.stream().shard(), timeout)
+                        .findSealedWriter(export.getRun().runId(), seal)
+                        .ifPresent(writerId -> writerIds.put(seal.stream(), writerId));
+            }
+        }
+        return writerIds;
+    }
+
     private BundleWriter.StreamSupplier createSupplier(
-            Connections connections, RunDescription run, Duration timeout, Consumer<StreamId> onTimeout) {
+            Connections connections,
+            RunDescription run,
+            Duration timeout,
+            Map<StreamId, Long> writerIds,
+            Consumer<StreamId> onTimeout) {
         checkShardCount(run);
         return (chain, batchCount, sink) -> {
             ShardClient shard = connections.createClient(chain.getStream().shard(), timeout);
-            if (!shard.extendStream(run.runId(), chain, batchCount, sink)) {
+            long writerId = writerIds.getOrDefault(chain.getStream(), StreamState.NO_WRITER);
+            if (!shard.extendStream(run.runId(), chain, writerId, batchCount, sink)) {
                 onTimeout.accept(chain.getStream());
             }
         };

@@ -12,12 +12,14 @@ import dev.effectcert.evidence.event.DeliveryEvent;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent;
 import dev.effectcert.evidence.event.Sender;
+import dev.effectcert.evidence.stream.HashChain;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.witness.reader.ShardUnavailableException;
 import dev.effectcert.witness.rpc.VertxScheduler;
 import dev.effectcert.witness.writer.EvidenceWriter;
 import dev.effectcert.witness.writer.QuorumWriter;
 import io.vertx.core.Context;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -37,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class WitnessSocketTest {
@@ -165,6 +169,32 @@ class WitnessSocketTest {
 
         shard.startNode(1, "node1");
         shard.startNode(2, "node2");
+        assertThat(exportRecords(seals)).isEmpty();
+    }
+
+    /** The third replica had a second writer, and a replaced disk has copied that one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void shouldExportTheSealedWriterAlthoughTwoReplicasHaveAnother(int otherBatchCount) throws Exception {
+        appendRecords(10).await();
+        List<StreamSeal> seals = sealWriter();
+        exportRecords(seals);
+        awaitThreeCopies();
+        IntStream.range(0, 3).forEach(shard::stopNode);
+        HashChain otherChain = new HashChain(RUN.runId(), STREAM);
+        ByteArrayOutputStream otherBatches = new ByteArrayOutputStream();
+        for (int index = 0; index < otherBatchCount; index++) {
+            otherBatches.write(otherChain.createBatch(2, List.of()).getBytes());
+        }
+        for (int index : List.of(1, 2)) {
+            Files.deleteIfExists(getStreamFile(index).resolveSibling("run-1." + STREAM + ".complete"));
+            Files.write(getStreamFile(index), otherBatches.toByteArray());
+        }
+        for (int index = 0; index < 3; index++) {
+            shard.startNode(index, "node" + index);
+        }
+        shard.awaitCurrent();
+
         assertThat(exportRecords(seals)).isEmpty();
     }
 

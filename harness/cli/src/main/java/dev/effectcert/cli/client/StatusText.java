@@ -1,6 +1,5 @@
 package dev.effectcert.cli.client;
 
-import java.util.stream.Collectors;
 import dev.effectcert.cli.terminal.TerminalText;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.task.Capacity;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the lab API's responses for a terminal. */

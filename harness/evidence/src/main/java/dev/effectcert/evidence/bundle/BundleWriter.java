@@ -137,6 +137,11 @@ public final class BundleWriter {
         }
     }
 
+    /** Makes the next call write {@code stream} from its start. */
+    public void discardStream(StreamId stream) {
+        writtenChains.remove(stream);
+    }
+
     /** Returns where the file of {@code stream} ends, if it has been written. */
     public Optional<StreamSeal> findWrittenEnd(StreamId stream) {
         return Optional.ofNullable(writtenChains.get(stream)).map(HashChain::toSeal);

@@ -12,4 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param undecidedFindings the repeats and missing effects that any run could neither excuse nor count
  */
 public record BuildHistory(
-        String buildDigest, @Nullable Outcome outcome, boolean certified, int runCount, List<RunStatus> runs, List<String> undecidedFindings) {}
+        String buildDigest,
+        @Nullable Outcome outcome,
+        boolean certified,
+        int runCount,
+        List<RunStatus> runs,
+        List<String> undecidedFindings) {}

@@ -1,15 +1,15 @@
 package dev.effectcert.lab.api;
 
-import java.util.Set;
-import dev.effectcert.verdict.Reason;
-import dev.effectcert.verdict.Finding;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
+import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Verdict;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,8 @@ public record Completion(
                 abortCause,
                 rerunId,
                 warnings,
-                verdict.rulesVersion(), describeUndecidedFindings(verdict));
+                verdict.rulesVersion(),
+                describeUndecidedFindings(verdict));
     }
 
     public Completion withWarning(String warning) {
@@ -94,7 +95,8 @@ public record Completion(
                 abortCause,
                 rerunId,
                 Stream.concat(Stream.of(warning), warnings.stream()).toList(),
-                rulesVersion, undecidedFindings);
+                rulesVersion,
+                undecidedFindings);
     }
 
     public Completion withOtherVerdict(Outcome otherOutcome, String receiptName) {
@@ -118,21 +120,28 @@ public record Completion(
                 abortCause,
                 newRerunId,
                 warnings,
-                rulesVersion, undecidedFindings);
+                rulesVersion,
+                undecidedFindings);
     }
 
     private static List<String> describeUndecidedFindings(Verdict verdict) {
         List<Finding> findings = Stream.concat(
-                        Stream.ofNullable(verdict.coverage().tasks()).flatMap(tasks -> tasks.undecidedFindings().stream()),
+                        Stream.ofNullable(verdict.coverage().tasks())
+                                .flatMap(tasks -> tasks.undecidedFindings().stream()),
                         verdict.requirements().stream()
                                 .flatMap(row -> row.findings().stream())
                                 .filter(finding -> UNDECIDED_REASONS.contains(finding.reason())))
                 .toList();
         Stream<String> listed = findings.stream()
                 .limit(MAX_UNDECIDED_FINDINGS)
-                .map(finding -> truncateText("Run %s, finding %s: %s".formatted(verdict.runId(), finding.id(), finding.message()), MAX_WARNING_LENGTH));
+                .map(finding -> truncateText(
+                        "Run %s, finding %s: %s".formatted(verdict.runId(), finding.id(), finding.message()),
+                        MAX_WARNING_LENGTH));
         return findings.size() > MAX_UNDECIDED_FINDINGS
-                ? Stream.concat(listed, Stream.of("Run " + verdict.runId() + " has more such findings in its verdict.json.")).toList()
+                ? Stream.concat(
+                                listed,
+                                Stream.of("Run " + verdict.runId() + " has more such findings in its verdict.json."))
+                        .toList()
                 : listed.toList();
     }
 

@@ -218,7 +218,7 @@ final class RunWorker {
                         .findPreviousBuild(spec)
                         .map(RunDirectories::describePreviousBuild)
                         .orElse(null))
-.withEarlierFindings(UndecidedFindings.listFindings(lab.store(), spec.submission()));
+                .withEarlierFindings(UndecidedFindings.listFindings(lab.store(), spec.submission()));
         Placement placement = Placement.createForShards(StepTokens.generateKey(), config.listShardAddresses());
         return new RunRegistration(run, placement.encodeJson(), allocation.startedAt());
     }

@@ -112,7 +112,12 @@ public final class TeamRuns {
                 .toList();
         BuildSummary summary = summarizeBuild(runs);
         return new BuildHistory(
-                buildDigest, summary.outcome(), summary.certified(), runs.size(), describeRuns(listedRuns), UndecidedFindings.listFindings(runs.stream()));
+                buildDigest,
+                summary.outcome(),
+                summary.certified(),
+                runs.size(),
+                describeRuns(listedRuns),
+                UndecidedFindings.listFindings(runs.stream()));
     }
 
     /** Lists the newest builds that match {@code query}. */

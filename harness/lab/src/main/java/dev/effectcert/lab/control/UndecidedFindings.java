@@ -1,10 +1,10 @@
 package dev.effectcert.lab.control;
 
-import java.util.List;
-import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.api.Submission;
-import java.util.stream.Stream;
 import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.lab.queue.RunStore;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What the runs of a build have left undecided. A rare defect does not recur, so no later pass settles it. */
 final class UndecidedFindings {
@@ -28,7 +28,9 @@ final class UndecidedFindings {
                 .toList();
         return findings.size() <= MAX_LISTED_COUNT
                 ? findings
-                : Stream.concat(findings.stream().limit(MAX_LISTED_COUNT), Stream.of("Later runs have more such findings."))
+                : Stream.concat(
+                                findings.stream().limit(MAX_LISTED_COUNT),
+                                Stream.of("Later runs have more such findings."))
                         .toList();
     }
 }

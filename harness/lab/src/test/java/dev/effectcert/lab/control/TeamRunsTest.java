@@ -91,6 +91,15 @@ class TeamRunsTest {
         return run.withCompletion(
                 new RunArchives.Archive("", 0),
                 new Completion(
-                        Instant.EPOCH, outcome, isCertifying, "", "", null, rerunId, List.of(), Verdict.RULES_VERSION, List.of()));
+                        Instant.EPOCH,
+                        outcome,
+                        isCertifying,
+                        "",
+                        "",
+                        null,
+                        rerunId,
+                        List.of(),
+                        Verdict.RULES_VERSION,
+                        List.of()));
     }
 }

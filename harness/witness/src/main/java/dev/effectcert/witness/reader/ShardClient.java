@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -41,18 +42,47 @@ public final class ShardClient {
     /** Passes the sealed batches to {@code sink}. The result equals {@code seal} only if all of them were available. */
     public StreamSeal copyStream(String runId, StreamSeal seal, BatchSink sink) throws IOException {
         HashChain chain = new HashChain(runId, seal.stream());
-        extendStream(runId, chain, seal.batchCount(), sink);
+        extendStream(runId, chain, StreamState.NO_WRITER, seal.batchCount(), sink);
         return chain.toSeal();
     }
 
     /**
      * Verifies the available batches after {@code chain}, up to a total of {@code batchCount}, and passes them to {@code sink}.
      *
+     * @param writerId {@link StreamState#NO_WRITER} for the writer on which most replicas agree
      * @return false if a replica that did not respond may hold the next one
      */
-    public boolean extendStream(String runId, HashChain chain, long batchCount, BatchSink sink) throws IOException {
-        return new StreamReader(scheduler, replicas, runId, chain, prefix -> prefix.getBatchCount() >= batchCount, sink)
+    public boolean extendStream(String runId, HashChain chain, long writerId, long batchCount, BatchSink sink)
+            throws IOException {
+        return new StreamReader(
+                        scheduler,
+                        replicas,
+                        runId,
+                        chain,
+                        writerId,
+                        prefix -> prefix.getBatchCount() >= batchCount,
+                        sink)
                 .readStream(timeout);
+    }
+
+    /** If the replicas hold the batches of several writers, returns the one whose batches match {@code seal}. */
+    public OptionalLong findSealedWriter(String runId, StreamSeal seal) throws IOException {
+        StreamKey key = new StreamKey(runId, seal.stream());
+        Broadcast<StreamState> states = new Broadcast<>(scheduler, replicas, replica -> replica.describeStream(key));
+        states.awaitAllCalls();
+        List<Long> writerIds = states.getResponses().values().stream()
+                .filter(state -> state.containsOffset(0))
+                .map(StreamState::writerId)
+                .distinct()
+                .toList();
+        for (long writerId : writerIds.size() > 1 ? writerIds : List.<Long>of()) {
+            HashChain chain = new HashChain(runId, seal.stream());
+            extendStream(runId, chain, writerId, seal.batchCount(), _ -> {});
+            if (chain.toSeal().equals(seal)) {
+                return OptionalLong.of(writerId);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     /** Fences the stream, and returns a seal that covers every batch that its writer has acknowledged or ever will. */
@@ -67,7 +97,13 @@ public final class ShardClient {
         long endOffset = stored.findGap(0);
         HashChain chain = new HashChain(key.runId(), key.stream());
         StreamReader reader = new StreamReader(
-                scheduler, replicas, key.runId(), chain, prefix -> prefix.getEndOffset() >= endOffset, _ -> {});
+                scheduler,
+                replicas,
+                key.runId(),
+                chain,
+                StreamState.NO_WRITER,
+                prefix -> prefix.getEndOffset() >= endOffset,
+                _ -> {});
         if (!reader.readStream(timeout)) {
             throw new ShardUnavailableException("cannot read fenced stream " + key + " to offset " + endOffset
                     + " within " + timeout.toMillis() + " ms");

@@ -41,11 +41,15 @@ final class StreamReader {
     /** By replica index, the duration of the last read if it was slow. */
     private final Map<Integer, Long> slowReadsNs = new HashMap<>();
 
+    private long writerId;
+
+    /** If {@code writerId} is {@link StreamState#NO_WRITER}, the first batch that is read selects it. */
     StreamReader(
             Scheduler scheduler,
             List<? extends ReplicaApi> replicas,
             String runId,
             HashChain chain,
+            long writerId,
             Predicate<HashChain> isComplete,
             BatchSink sink) {
         this.scheduler = scheduler;
@@ -54,6 +58,7 @@ final class StreamReader {
         this.isComplete = isComplete.or(HashChain::isClosed);
         this.sink = sink;
         this.chain = chain;
+        this.writerId = writerId;
     }
 
     /**
@@ -106,14 +111,17 @@ final class StreamReader {
         List<Integer> holders = new ArrayList<>();
         List<Integer> confirmedHolders = new ArrayList<>();
         states.forEach((index, state) -> {
-            if (state.containsOffset(chain.getEndOffset())) {
+            if (state.containsOffset(chain.getEndOffset())
+                    && (writerId == StreamState.NO_WRITER || writerId == state.writerId())) {
                 holders.add(index);
                 if (Collections.frequency(writerIds, state.writerId()) >= ReplicaApi.MAJORITY) {
                     confirmedHolders.add(index);
                 }
             }
         });
-        boolean needsConfirmation = chain.getEndOffset() == 0 && !(allCallsEnded && confirmedHolders.isEmpty());
+        boolean needsConfirmation = writerId == StreamState.NO_WRITER
+                && chain.getEndOffset() == 0
+                && !(allCallsEnded && confirmedHolders.isEmpty());
         List<Integer> sources = needsConfirmation ? confirmedHolders : holders;
         // Spreads the streams of a run over the replicas.
         Collections.rotate(sources, key.stream().agent() + key.stream().lane());
@@ -161,6 +169,7 @@ final class StreamReader {
             for (Batch batch : Batch.parseBatches(read.resultNow(), chain.getEndOffset())) {
                 if (!isComplete.test(chain)) {
                     chain.verifyBatch(batch);
+                    writerId = batch.getWriterId();
                     sink.acceptBatch(batch);
                 }
             }
