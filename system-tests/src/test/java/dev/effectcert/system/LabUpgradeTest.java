@@ -8,7 +8,6 @@ import dev.effectcert.lab.api.ClientConfig;
 import dev.effectcert.lab.api.RunQuery;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.RunStatus;
-import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.transport.PortReservation;
@@ -152,7 +151,18 @@ class LabUpgradeTest {
             });
         }
         Path lab = directory.resolve("lab");
-        ArchiveExtractor.extractArchive(Path.of("src/test/fixtures/" + version + "-lab.tar.gz"), lab, Long.MAX_VALUE);
+        // An agent's directories have links, which the lab's own extractor refuses.
+        Process tar = new ProcessBuilder(
+                        "tar",
+                        "--no-same-owner",
+                        "-xzf",
+                        "src/test/fixtures/" + version + "-lab.tar.gz",
+                        "-C",
+                        Files.createDirectory(lab).toString())
+                .redirectErrorStream(true)
+                .start();
+        assertThat(tar.inputReader().readAllAsString()).isEmpty();
+        assertThat(tar.waitFor()).isZero();
         runCommand(directory, "lab credentials --config lab/lab.yaml", 0);
         return lab;
     }
