@@ -157,8 +157,10 @@ public final class WitnessClient {
             Duration timeout,
             Map<StreamId, Long> writerIds,
             Consumer<StreamId> onTimeout) {
-        checkShardCount(run);
         return (chain, batchCount, sink) -> {
+            if (chain.getStream().shard() >= topology.getShardCount()) {
+                checkShardCount(run);
+            }
             ShardClient shard = connections.createClient(chain.getStream().shard(), timeout);
             long writerId = writerIds.getOrDefault(chain.getStream(), StreamState.NO_WRITER);
             if (!shard.extendStream(run.runId(), chain, writerId, batchCount, sink)) {
@@ -177,7 +179,7 @@ public final class WitnessClient {
                 connections::disconnect);
     }
 
-    /** Irreversibly deletes the run's streams from every shard. Blocks. */
+    /** Irreversibly deletes the streams of the run and of all its tasks from every shard. Blocks. */
     public void deleteRun(String runId, Duration timeout) throws IOException {
         try (Connections connections = borrowConnections()) {
             for (int shard = 0; shard < topology.getShardCount(); shard++) {

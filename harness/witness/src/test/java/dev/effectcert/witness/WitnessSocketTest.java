@@ -30,10 +30,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -226,6 +229,31 @@ class WitnessSocketTest {
                 .until(() -> IntStream.range(0, 3).allMatch(index -> Files.notExists(getStreamFile(index))));
         appended.clear();
         assertThat(exportRecords(seals).orElseThrow()).contains("did not supply");
+    }
+
+    @Test
+    void shouldDeleteEveryTaskOfARunAndNoOtherRun() throws Exception {
+        for (String runId : List.of("run-1-t0", "run-1-t100000", "run-1-attempt2-t0", "run-10-t0")) {
+            client.recoverStream(runId, STREAM, TIMEOUT);
+        }
+        Path streams = directory.resolve("node2/streams");
+        await().atMost(TIMEOUT).until(() -> listFences(streams).size() == 4);
+        shard.stopNode(2);
+
+        client.deleteRun("run-1", TIMEOUT);
+        shard.startNode(2, "node2");
+
+        for (Path replica : List.of(directory.resolve("node0/streams"), streams)) {
+            await().atMost(TIMEOUT).until(() -> listFences(replica).equals(Set.of("run-1-attempt2-t0", "run-10-t0")));
+        }
+        assertThatThrownBy(() -> client.recoverStream("run-1-t5", STREAM, Duration.ZERO))
+                .hasMessageContaining("deleted");
+    }
+
+    private static Set<String> listFences(Path streamDirectory) {
+        return Stream.of(streamDirectory.toFile().list((_, name) -> name.endsWith(".fenced")))
+                .map(name -> name.substring(0, name.indexOf('.')))
+                .collect(Collectors.toSet());
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.coordinator.TaskCoordinator;
-import dev.effectcert.evidence.StreamId;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.queue.BuildStore;
@@ -10,7 +9,6 @@ import dev.effectcert.lab.queue.RegistrySession;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.lab.queue.StorageQuota;
-import dev.effectcert.lab.queue.StreamSizes;
 import dev.effectcert.lab.receipt.ReceiptQuorum;
 import dev.effectcert.lab.receipt.RollbackDetector;
 import dev.effectcert.lab.store.ArchiveStore;
@@ -20,7 +18,6 @@ import dev.effectcert.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.apache.commons.io.function.Uncheck;
 
 /**
@@ -52,10 +49,6 @@ record LabContext(
                 config.listReceiptHolders(),
                 LabConfig.listAddresses(config.coordinators()),
                 () -> rollbacks.listInstanceIds(listRespondingMembers()));
-    }
-
-    Map<String, Map<StreamId, Long>> loadStreamSizes(String runId) throws IOException {
-        return StreamSizes.loadSizes(session, coordinator.registry(), runId);
     }
 
     void checkNewRun(String runId) {

@@ -125,7 +125,7 @@ public final class RunResults {
     }
 
     private void deletePurgedFiles(RunRecord run) throws IOException, InterruptedException {
-        lab.bundles().deleteStreams(lab.loadStreamSizes(run.getId()).keySet());
+        lab.bundles().deleteStreams(run.getId());
         // Last, because it stores an archive, for which full disks have no space before.
         if (!hasLostReports(run)) {
             purgeLogs(run);

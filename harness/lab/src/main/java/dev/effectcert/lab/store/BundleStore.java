@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -131,10 +130,8 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
         }
     }
 
-    public void deleteStreams(Collection<String> taskRunIds) throws IOException {
-        for (String runId : taskRunIds) {
-            witness.deleteRun(runId, timeout);
-        }
+    public void deleteStreams(String runId) throws IOException {
+        witness.deleteRun(runId, timeout);
     }
 
     private static Path createParent(Path file) throws IOException {
@@ -159,18 +156,19 @@ public record BundleStore(ArchiveStore archives, WitnessClient witness, Duration
     }
 
     private void restoreStreams(Bundle bundle, Path exportDirectory) throws IOException {
-        if (bundle.getRun().shardCount() > witness.getShardCount()) {
-            throw new HttpStatusException(
-                    409,
-                    "run %s has evidence on %s shards, but the lab's config has only %s; its operator must put the others back"
-                            .formatted(bundle.getRun().runId(), bundle.getRun().shardCount(), witness.getShardCount()));
-        }
         List<StreamSeal> seals = new ArrayList<>();
         for (StreamSeal end : bundle.listExportedEnds()) {
             Path file = bundle.getStreamPath(end.stream());
             if (Files.notExists(file)) {
                 seals.add(new StreamTail(file).readPrefixSeal().orElse(end));
             }
+        }
+        // The archive has the streams of a shard that was removed before the verdict.
+        if (seals.stream().anyMatch(seal -> seal.stream().shard() >= witness.getShardCount())) {
+            throw new HttpStatusException(
+                    409,
+                    "run %s has evidence on %s shards, but the lab's config has only %s; its operator must put the others back"
+                            .formatted(bundle.getRun().runId(), bundle.getRun().shardCount(), witness.getShardCount()));
         }
         Bundle export = witness.exportBundle(bundle.getRun(), seals, exportDirectory, timeout);
         Set<StreamSeal> exportedSeals = Set.copyOf(export.listExportedEnds());

@@ -197,8 +197,18 @@ class BundleStoreTest {
                 .isEmpty();
     }
 
+    @Test
+    void shouldRestoreARunWhoseSecondShardWasRemovedBeforeItsVerdict() throws Exception {
+        PathUtils.deleteDirectory(directory.resolve("judged"));
+        RunDescription run = new RunDescription("run-2", "1", "sha256:0", 1, null, null, 1, 1, 2);
+        Bundle judged = new BundleWriter(directory.resolve("judged/evidence"), run).writeClosed(Map.of());
+
+        assertRestoresEveryFile(
+                store.storeBundle(judged, directory.resolve("judged")).archiveDigest());
+    }
+
     private void deleteStreams() throws IOException {
-        store.deleteStreams(List.of(RUN.runId()));
+        store.deleteStreams(RUN.runId());
         await().atMost(TIMEOUT)
                 .until(() -> store.witness()
                         .exportBundle(RUN, bundle.listCompleteSeals(), directory.resolve("probe"), TIMEOUT)

@@ -2,6 +2,7 @@ package dev.effectcert.witness.reader;
 
 import dev.effectcert.witness.rpc.Cursor;
 import dev.effectcert.witness.rpc.Losses;
+import dev.effectcert.witness.rpc.StreamKey;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +29,7 @@ public final class IntactRuns {
                     shards.get(shard).listLosses(previous).entrySet()) {
                 current.put(response.getKey(), response.getValue().cursor());
                 // The loss of a task's stream is one of its run.
-                response.getValue().runIds().forEach(runId -> runIds.remove(runId.replaceFirst("-t[0-9]+$", "")));
+                response.getValue().runIds().forEach(runId -> runIds.remove(StreamKey.getRootRunId(runId)));
             }
             if (!listInstances(current).equals(listInstances(previous))) {
                 runIds.clear();

@@ -48,7 +48,7 @@ final class StreamFiles {
         Set<String> deletedRunIds = Set.copyOf(deletedRuns);
         List<String> liveNames = new ArrayList<>();
         for (String name : names) {
-            if (!deletedRunIds.contains(name.substring(0, Math.max(0, name.indexOf('.'))))) {
+            if (!StreamKey.isDeleted(name.substring(0, Math.max(0, name.indexOf('.'))), deletedRunIds)) {
                 liveNames.add(name);
             } else if (!name.endsWith(TOMBSTONE_SUFFIX)) {
                 disk.deleteFile(name);

@@ -19,7 +19,9 @@ final class StreamStore {
     private final DiskExecutor disk;
     private final ChangeLog changes;
     private final Consumer<StreamKey> onDataLoss;
+    /** The streams of a task are under the id of its run. */
     private final Map<String, Map<StreamKey, StoredStream>> streamsByRun = new LinkedHashMap<>();
+
     private final Set<String> deletedRuns = new HashSet<>();
     /** The streams whose deletion is in progress or has failed, for a repeated call. */
     private final Map<String, List<StreamKey>> undeletedKeysByRun = new HashMap<>();
@@ -58,8 +60,9 @@ final class StreamStore {
     }
 
     Optional<StoredStream> findStream(StreamKey key) {
-        return Optional.ofNullable(
-                streamsByRun.getOrDefault(key.runId(), Map.of()).get(key));
+        return Optional.ofNullable(streamsByRun
+                .getOrDefault(StreamKey.getRootRunId(key.runId()), Map.of())
+                .get(key));
     }
 
     StreamState describeStream(StreamKey key) {
@@ -70,31 +73,43 @@ final class StreamStore {
 
     /** Finds or creates the stream, unless its run has been deleted. */
     Optional<StoredStream> openStream(StreamKey key) {
-        return deletedRuns.contains(key.runId())
+        return StreamKey.isDeleted(key.runId(), deletedRuns)
                 ? Optional.empty()
                 : Optional.of(streamsByRun
-                        .computeIfAbsent(key.runId(), _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(StreamKey.getRootRunId(key.runId()), _ -> new LinkedHashMap<>())
                         .computeIfAbsent(key, _ -> new StoredStream(key, disk, changes, onDataLoss)));
     }
 
+    /** Also deletes the run's tasks, whose numbers a restored registry may have forgotten. */
     CompletableFuture<Integer> deleteRun(String runId) {
         StreamKey.checkRunId(runId);
+        if (deletedRuns.contains(runId) && !undeletedKeysByRun.containsKey(runId)) {
+            return CompletableFuture.completedFuture(0);
+        }
         addTombstone(runId);
         changes.recordLoss(runId);
+        Map<StreamKey, StoredStream> streams = removeDeletedStreams(StreamKey.getRootRunId(runId));
         // A commit in progress would create its file again, so the deletion follows the last commit of each stream.
         CompletableFuture<?>[] lastCommits =
-                listStreams(runId).stream().map(StoredStream::discardStream).toArray(CompletableFuture<?>[]::new);
-        Map<StreamKey, StoredStream> streams = streamsByRun.remove(runId);
-        if (streams != null) {
-            undeletedKeysByRun.put(runId, List.copyOf(streams.keySet()));
-        }
-        List<StreamKey> keys = undeletedKeysByRun.getOrDefault(runId, List.of());
+                streams.values().stream().map(StoredStream::discardStream).toArray(CompletableFuture<?>[]::new);
+        List<StreamKey> keys = undeletedKeysByRun.computeIfAbsent(runId, _ -> List.copyOf(streams.keySet()));
         return CompletableFuture.allOf(lastCommits)
                 .thenCompose(_ -> disk.submitTask(files -> files.deleteRun(runId, keys)))
                 .thenApply(count -> {
                     undeletedKeysByRun.remove(runId);
                     return count;
                 });
+    }
+
+    private Map<StreamKey, StoredStream> removeDeletedStreams(String rootRunId) {
+        Map<StreamKey, StoredStream> removed = new LinkedHashMap<>();
+        streamsByRun.computeIfPresent(rootRunId, (_, streams) -> {
+            removed.putAll(streams);
+            removed.keySet().removeIf(key -> !StreamKey.isDeleted(key.runId(), deletedRuns));
+            streams.keySet().removeAll(removed.keySet());
+            return streams.isEmpty() ? null : streams;
+        });
+        return removed;
     }
 
     private void addTombstone(String runId) {
