@@ -94,10 +94,16 @@ final class TaskCalls implements RunPorts, AutoCloseable {
             while (files.isInLab() && !coordinator.hasCommitsOf(task)) {
                 Thread.sleep(TaskLoop.STEP_INTERVAL);
             }
-            return callWitness(
+            List<StreamSeal> seals = callWitness(
                     () -> judge.fenceStreams(
                             task, () -> coordinator.getCommits().getBatchCounts(task.id())),
                     List.of());
+            if (seals.stream().anyMatch(StreamSeal::hasLostBatches)) {
+                // The run cannot pass, so repeating the task would only delay its rerun.
+                coordinator.updateRun(
+                        run.runId(), scheduled -> scheduled.withAbort("a witness shard has lost acknowledged records"));
+            }
+            return seals;
         });
     }
 

@@ -12,4 +12,8 @@ public record StreamSeal(StreamId stream, long batchCount, String chainHash, boo
     public static StreamSeal createDamaged(StreamId stream, long batchCount) {
         return new StreamSeal(stream, batchCount, LOST_HASH, false);
     }
+
+    public boolean hasLostBatches() {
+        return chainHash.equals(LOST_HASH);
+    }
 }

@@ -6,6 +6,7 @@ import dev.effectcert.agent.api.task.SyncRequest;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskOrder;
 import dev.effectcert.agent.api.task.TaskStatus;
+import dev.effectcert.agent.api.task.WorkItem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -55,6 +56,12 @@ public final class TaskRunner {
         List<TaskStatus> statuses = new ArrayList<>();
         for (TaskOrder order : orders) {
             RunningTask task = tasks.computeIfAbsent(order.id(), _ -> new RunningTask(launcher.apply(order)));
+            if (task.contradictsOrder(order)) {
+                // The coordinator would wait for reports that never come, or take them for those of other items.
+                statuses.add(
+                        TaskStatus.createFailed(order.id(), "the registry has forgotten earlier orders of the task"));
+                continue;
+            }
             task.applyOrder(order);
             // A trace has a thousand follow-ups. The coordinator has stored a report before it sends what follows.
             int storedCount = order.items().size() - (order.goal() == TaskOrder.Goal.WORK ? 1 : 0);
@@ -73,19 +80,34 @@ public final class TaskRunner {
 
     private static final class RunningTask {
         private final TaskDeployment deployment;
-        private int itemCount;
+        private final List<String> itemIds = new ArrayList<>();
         private int phaseLimit;
         private boolean skipsWork;
         private boolean isDraining;
+        private boolean isSealing;
 
         RunningTask(TaskDeployment deployment) {
             this.deployment = deployment;
         }
 
+        /** Items and goals are stored before they are ordered, so only a restore of the registry takes one back. */
+        boolean contradictsOrder(TaskOrder order) {
+            return !order.items().stream()
+                            .limit(itemIds.size())
+                            .map(WorkItem::id)
+                            .toList()
+                            .equals(itemIds)
+                    || (isDraining && order.goal() == TaskOrder.Goal.WORK)
+                    || (isSealing && order.goal() != TaskOrder.Goal.SEAL);
+        }
+
         void applyOrder(TaskOrder order) {
-            for (; itemCount < order.items().size(); itemCount++) {
-                deployment.addItem(order.items().get(itemCount));
+            for (WorkItem item :
+                    order.items().subList(itemIds.size(), order.items().size())) {
+                itemIds.add(item.id());
+                deployment.addItem(item);
             }
+            isSealing = order.goal() == TaskOrder.Goal.SEAL;
             // A successor orders a lower limit until it has heard from every member.
             if (order.phaseLimit() > phaseLimit) {
                 phaseLimit = order.phaseLimit();

@@ -55,7 +55,9 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
                 awaitsMainWork &= attempt.item().needsMachines() && attempt.report() == null;
                 if (attempt.report() != null) {
                     attempt.report().followUps().forEach(planner);
-                    abandonsCells |= attempt.report().abandonsCells();
+                    // Controls that failed in a discarded attempt may pass in the next.
+                    abandonsCells |= attempt.report().abandonsCells()
+                            && !(attempt.item().needsMachines() && attempt.result() == WorkResult.INCONCLUSIVE);
                 }
             }
         }

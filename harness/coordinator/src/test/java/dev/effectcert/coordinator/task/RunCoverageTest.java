@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RunCoverageTest {
     @Test
@@ -56,5 +58,29 @@ class RunCoverageTest {
         assertThat(items.get(2).id()).isEqualTo(items.get(0).id());
         assertThat(RunCoverage.computeCoverage(run, List.of(sealed)).queuedItems())
                 .containsExactly(items.get(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INCONCLUSIVE, true", "BLOCKED, false", ", false"})
+    void shouldAbandonCellsUnlessTheAttemptWithFailedControlsIsDiscarded(WorkResult result, boolean expectsCell) {
+        WorkItem main = new WorkItem("main", 1);
+        WorkItem cell = new WorkItem("cell", 0);
+        ScheduledRun run = new ScheduledRun(
+                "run",
+                "red",
+                Instant.EPOCH,
+                List.of(main, cell),
+                List.of(),
+                ScheduledRun.LoadPolicy.EXCLUSIVE,
+                Duration.ZERO);
+        TaskRecord task = new TaskRecord(
+                new TaskId("run", 0),
+                List.of(new TaskMember("agent", 1)),
+                result == null ? TaskRecord.State.FENCED : TaskRecord.State.JUDGED,
+                List.of(new TaskRecord.Attempt(main, new WorkReport(false, true, List.of(), true), result)),
+                List.of(new StreamSeal(new StreamId(0, 0, 0), 1, "", true)));
+
+        assertThat(RunCoverage.computeCoverage(run, List.of(task)).queuedItems().contains(cell))
+                .isEqualTo(expectsCell);
     }
 }
