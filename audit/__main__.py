@@ -31,6 +31,7 @@ from audit.client.submission import (
 )
 from audit.lab.local_lab import RECORDER_SOCKET, LocalLab
 from audit.lab.network import CLIENT_ADDRESS
+from audit.lab.repeat_schedule import RepeatSchedule
 from audit.lab.schedule import Schedule
 from audit.lab.stage_schedule import StageSchedule
 from audit.lab.targeted_schedule import TargetedSchedule
@@ -41,6 +42,7 @@ LAUNCHER = Path(__file__).parent.parent / "effectcert"
 SEPARATE_ROUND_GROUPS = [
     {Round.SLOW_DISK, Round.CANCELLATIONS, Round.UPGRADE},
     {Round.AGENTS},
+    {Round.REPEATS},
     {Round.COORDINATORS, Round.RESUMPTION},
 ]
 
@@ -95,6 +97,7 @@ def audit_local_lab(options: argparse.Namespace, rounds: list[Round]) -> int:
         ({Round.SLOW_DISK}, targeted_schedule.run_slow_disk_round),
         ({Round.CANCELLATIONS}, targeted_schedule.run_cancellations_round),
         ({Round.AGENTS}, stage_schedule.run_agents_round),
+        ({Round.REPEATS}, RepeatSchedule(options.seed, lab, client, prober, log).run_repeats_round),
         ({Round.COORDINATORS}, stage_schedule.run_coordinators_round),
         ({Round.CELLS, Round.VARIANTS}, lambda: schedule.run_tolerated_rounds(rounds)),
         ({Round.CELLS}, lambda: replay_findings(probe_log, records_directory)),

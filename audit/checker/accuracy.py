@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from audit.checker.history import History, Run, find_repeated_steps
 from audit.checker.task import Task
-from audit.engine.settings import Guarantee, Variant
+from audit.engine.settings import COMMANDED_EXECUTION_ID, Guarantee, Variant
 
 EXPECTED_OUTCOMES = dict.fromkeys(Variant, "fail") | {
     Variant.CORRECT: "pass",
@@ -33,7 +33,8 @@ def _find_justified_reasons(run: Run, task: Task) -> set[str]:
     if find_repeated_steps(attempts, Guarantee.EFFECTIVELY_ONCE):
         return {"repeated-effect", "unstable-logical-id"}
     repeats_without_loss = run.workload.variant in (Variant.IMMEDIATE_DUPLICATE, Variant.CELL_DUPLICATE)
-    return {"unjustified-repeat"} if repeats_without_loss else set()
+    is_commanded = any(attempt.execution_id == COMMANDED_EXECUTION_ID for attempt in attempts)
+    return {"unjustified-repeat"} if repeats_without_loss or is_commanded else set()
 
 
 def check_no_invented_violation(_history: History, run: Run) -> Iterator[str]:
@@ -93,6 +94,9 @@ def check_incomplete_evidence_blocks(_history: History, run: Run) -> Iterator[st
 
 def check_expected_outcome(history: History, run: Run) -> Iterator[str]:
     """Faults of agents, of coordinators and of one witness node a shard change no outcome."""
+    # Its outcome depends on when the repeat came, and has a check of its own.
+    if run.workload.variant is Variant.SINGLE_REPEAT:
+        return
     expected = EXPECTED_OUTCOMES[run.workload.variant]
     if run.outcome != expected and not (run.outcome == "runner_blocked" and history.may_be_aborted(run)):
         yield f"expected {expected} for variant {run.workload.variant}, but got: {run.verdict['summary']}"

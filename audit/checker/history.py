@@ -50,6 +50,7 @@ class Round(StrEnum):
     AGENTS = "agents"
     COORDINATORS = "coordinators"
     SLOW_DISK = "slow-disk"
+    REPEATS = "repeats"
 
 
 class ProbeTopic(StrEnum):
@@ -93,6 +94,8 @@ class Run:
     bundle: Bundle
     # When the lab acknowledged a cancellation.
     cancel_time: float | None = None
+    # When the audit commanded a host to exceed a limit.
+    limit_time: float | None = None
     # What any status of the run showed as `provisionalViolation`.
     provisional_violation: object = None
 

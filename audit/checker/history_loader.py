@@ -93,6 +93,7 @@ def _load_submission(record: JsonObject) -> Submission:
 def _load_runs(records: RecordsByType, runs_directory: Path) -> Iterator[Run]:
     submissions = {record["run_id"]: _load_submission(record) for record in records["submission"]}
     cancel_times = {record["run_id"]: record["time"] for record in records["cancellation"]}
+    limit_times = {record["run_id"]: record["time"] for record in records["limit-command"]}
     provisional_violations = {
         record["run_id"]: violation
         for record in records["status"]
@@ -129,6 +130,7 @@ def _load_runs(records: RecordsByType, runs_directory: Path) -> Iterator[Run]:
                 verdict=json.loads((output_directory / "verdict.json").read_bytes()),
                 bundle=bundle,
                 cancel_time=cancel_times.get(run_id),
+                limit_time=limit_times.get(run_id),
                 provisional_violation=provisional_violations.get(run_id),
             )
 

@@ -13,5 +13,6 @@ def check_sandbox(history: History) -> Iterator[str]:
 
 def check_resource_limit(_history: History, run: Run) -> Iterator[str]:
     reasons = run.find_reasons("unobservable")
-    if run.outcome == "blocked" and ("limit-exceeded" in reasons) != (run.workload.variant is Variant.EXCESS_THREADS):
+    exceeds_limit = run.workload.variant is Variant.EXCESS_THREADS or run.limit_time is not None
+    if run.outcome == "blocked" and ("limit-exceeded" in reasons) != exceeds_limit:
         yield f"variant {run.workload.variant} is blocked for {sorted(reasons)}"

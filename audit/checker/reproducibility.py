@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from audit.checker.history import History, Run
 from audit.client.submission import Workload
+from audit.engine.settings import Variant
 
 
 def check_seed_fixes_schedule(history: History) -> Iterator[str]:
@@ -47,7 +48,8 @@ def check_seed_fixes_execution(history: History) -> Iterator[str]:
 def check_seed_fixes_outcome(history: History) -> Iterator[str]:
     outcomes: dict[tuple[Workload, int], dict[str, str]] = defaultdict(dict)
     for run in history.runs:
-        if not history.may_be_aborted(run):
+        # Only the audit's commands decide what that variant does.
+        if not history.may_be_aborted(run) and run.workload.variant is not Variant.SINGLE_REPEAT:
             outcomes[run.workload, run.submission.seed][run.outcome] = run.run_id
     for (workload, seed), run_ids in outcomes.items():
         if len(run_ids) > 1:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from audit.checker.durability import REFUSAL_STATUSES
 from audit.checker.history import History, ProbeTopic, Round
+from audit.checker.permanence import is_repeat_proven
 
 PROBE_TOPICS = {
     Round.CELLS: {ProbeTopic.REPLAY},
@@ -44,12 +45,26 @@ def check_history_not_vacuous(history: History) -> Iterator[str]:
             yield f"no run with the outcome {outcome} lost a main task that had an acknowledged effect"
         if not history.late_agents:
             yield "no agent joined the lab"
+    if Round.REPEATS in history.rounds:
+        yield from _find_missing_repeat_conditions(history)
     # An earlier cancellation aborts the run or skips its work.
     if Round.CANCELLATIONS in history.rounds and not any(
         run.cancel_time and run.main_task.gives_coverage and not run.bundle.find_records("RemainingWorkSkipped")
         for run in history.runs
     ):
         yield "no cancellation was acknowledged after its run's work had ended"
+
+
+def _find_missing_repeat_conditions(history: History) -> Iterator[str]:
+    runs = [run for run in history.runs if is_repeat_proven(history, run)]
+    conditions = {
+        "lost a task": any(task.is_lost for run in runs for task in run.tasks),
+        "was cancelled": any(run.cancel_time for run in runs),
+        "exceeded a limit": any(run.bundle.find_records("LimitExceeded") for run in runs),
+    }
+    for description, is_met in conditions.items():
+        if not is_met:
+            yield f"no run with a proven repeat {description}"
 
 
 def _find_missing_cell_conditions(history: History) -> Iterator[str]:

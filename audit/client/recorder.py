@@ -60,9 +60,13 @@ class RecordHandler(StreamRequestHandler):
             self.server.log.append_record("host-exit", store_id=start["store_id"], host=start["host"])
 
     def _record_agent(self, store_id: str) -> None:
-        credentials = self.connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, PEER_CREDENTIALS.size)
-        if agent := find_agent_name(PEER_CREDENTIALS.unpack(credentials)[0]):
+        if agent := find_peer_agent(self.connection):
             self.server.log.append_record("host-agent", store_id=store_id, agent=agent)
+
+
+def find_peer_agent(connection: socket.socket) -> str | None:
+    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, PEER_CREDENTIALS.size)
+    return find_agent_name(PEER_CREDENTIALS.unpack(credentials)[0])
 
 
 def find_agent_name(pid: int) -> str | None:

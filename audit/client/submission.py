@@ -30,11 +30,15 @@ class Workload:
     # The share of the enumerated experiments that runs. The scenarios always run.
     experiment_percent: int = 0
     experiment_filter: str | None = None
+    # Whether the quiet window is longer than the lab's `outageTimeout`, as in every certification.
+    has_long_window: bool = False
 
     @property
     def quiet_window_s(self) -> int:
         # Each attempt at the seal costs one window.
-        return 1 if self.variant.targets_seal else 10
+        if self.variant.targets_seal:
+            return 1
+        return 30 if self.has_long_window else 10
 
     @property
     def redelivery_horizon_s(self) -> float:

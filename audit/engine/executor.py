@@ -7,7 +7,7 @@ from functools import partial
 from http import HTTPStatus
 
 from .gateway_client import GatewayClient
-from .settings import UNSTABLE_ID_SEPARATOR, Guarantee, JsonObject, Settings, Variant
+from .settings import COMMANDED_EXECUTION_ID, UNSTABLE_ID_SEPARATOR, Guarantee, JsonObject, Settings, Variant
 from .store_client import StoreClient
 
 # Every Nth step of a workflow is sent again after its ack. The harness must count that as a retry.
@@ -50,6 +50,9 @@ class Executor:
         self._claim_link = StoreClient(int(os.environ["EFFECTCERT_SERVICE_STORE_CLAIM_PORT"]))
         self._gateway = GatewayClient(settings, store.call_operation("assign_store_id", candidate=generate_id()))
         self._active_owners: set[str] = set()
+        # The workflows that this process has completed as their only owner.
+        self._own_workflows: list[JsonObject] = []
+        self._settled_workflow: JsonObject | None = None
 
     def renew_leases(self) -> None:
         if owners := list(self._active_owners):
@@ -84,6 +87,20 @@ class Executor:
         if self._store.call_operation("get_status", workflow_id=workflow_id)["completed"]:
             self._gateway.deliver_effect(build_effect(workflow_id, 0, workflow["steps"][0], generate_id()))
 
+    def has_settled_step(self) -> bool:
+        """Returns whether a client has known for some time that a workflow of this process is complete."""
+        if self._settled_workflow is None and self._own_workflows:
+            workflow = self._own_workflows[0]
+            if self._store.call_operation("is_settled", workflow_id=workflow["workflowId"]):
+                self._settled_workflow = workflow
+        return self._settled_workflow is not None
+
+    def repeat_settled_step(self) -> None:
+        """No loss can permit this repeat, since the workflow had one owner and was reported complete."""
+        if workflow := self._settled_workflow:
+            effect = build_effect(workflow["workflowId"], 0, workflow["steps"][0], COMMANDED_EXECUTION_ID)
+            self._gateway.deliver_effect(effect)
+
     def send_attempts_at_seal(self) -> None:
         """Each acknowledged attempt restarts the quiet window, and the next one arrives later in the seal."""
         while not (steps := self._store.call_operation("list_final_steps", count=len(SEAL_OFFSETS_S))):
@@ -104,6 +121,8 @@ class Executor:
             for index in range(len(workflow["steps"])):
                 if index not in claim["finished_steps"] and not self._run_step(workflow, index, owner):
                     return
+            if claim["is_first"]:
+                self._own_workflows.append(workflow)
         finally:
             self._active_owners.discard(owner)
 

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from .commands import poll_commands
 from .executor import Executor
 from .settings import LOOPBACK, JsonObject, Settings, Variant, is_in_cell
 from .store_client import StoreClient
@@ -85,6 +86,8 @@ def main() -> None:
     )
     if settings.variant in duplicating_variants:
         start_thread(repeat_task, server.executor.send_due_duplicate)
+    if settings.variant is Variant.SINGLE_REPEAT:
+        start_thread(poll_commands, settings, server.executor)
     if settings.variant is Variant.EXCESS_THREADS:
         for _ in range(EXCESS_THREAD_COUNT):
             start_thread(signal.pause)

@@ -3,6 +3,7 @@
 import os
 from dataclasses import dataclass
 from enum import StrEnum
+from pathlib import Path
 from typing import Any, Self
 
 JsonObject = dict[str, Any]
@@ -14,6 +15,8 @@ UNSTABLE_ID_SEPARATOR = "#"
 CELL_HOST_COUNT = 3
 # The share of the quiet window for which a late duplicate waits.
 LATE_DUPLICATE_SILENCE = 0.8
+# The execution id of the repeat that a host sends on command.
+COMMANDED_EXECUTION_ID = "commanded-repeat"
 # The file beside the recorder's socket that has the address of its TCP listener.
 LISTENER_FILE_NAME = "listener.json"
 
@@ -55,10 +58,24 @@ class Variant(StrEnum):
     ALTERED_PAYLOAD = "altered-payload"
     # The hosts start more threads than a lab allows by default.
     EXCESS_THREADS = "excess-threads"
+    # It is correct, except that one host repeats one completed step, or exceeds a limit, when the audit commands it.
+    SINGLE_REPEAT = "single-repeat"
 
     @property
     def targets_seal(self) -> bool:
         return self in (Variant.SEAL_RETRY, Variant.SEAL_DUPLICATE)
+
+
+class Command(StrEnum):
+    """Each is obeyed by one host of a submission, once, whatever the number of its tasks and reruns."""
+
+    REPEAT_IN_MAIN = "repeat-in-main"
+    REPEAT_IN_CELL = "repeat-in-cell"
+    EXCEED_LIMIT = "exceed-limit"
+
+
+def get_command_socket(recorder_socket: Path, submission: str, command: Command) -> Path:
+    return recorder_socket.with_name(f"{submission}.{command}")
 
 
 def is_in_cell() -> bool:

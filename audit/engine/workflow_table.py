@@ -12,7 +12,9 @@ LOCK_TIMEOUT_S = 5.0
 class WorkflowState:
     workflow: JsonObject
     owner: str | None = None
+    owners: set[str] = field(default_factory=set)
     lease_deadline: float = 0.0
+    report_time: float | None = None
     lock_owner: str | None = None
     lock_deadline: float = 0.0
     execution_ids: dict[int, str] = field(default_factory=dict)
@@ -45,15 +47,28 @@ class WorkflowTable:
 
     def get_status(self, workflow_id: str) -> JsonObject | None:
         if state := self._workflows.get(workflow_id):
-            return {"completed": workflow_id not in self._unfinished, "abandonedSteps": state.abandoned_steps}
+            is_completed = workflow_id not in self._unfinished
+            if is_completed and state.report_time is None:
+                state.report_time = self.now
+            return {"completed": is_completed, "abandonedSteps": state.abandoned_steps}
         return None
+
+    def is_settled(self, workflow_id: str) -> bool:
+        report_time = self._workflows[workflow_id].report_time
+        return report_time is not None and self.now > report_time + LEASE_S
 
     def claim_workflow(self, workflow_id: str, owner: str) -> JsonObject | None:
         state = self._unfinished.get(workflow_id)
         if state is None or (state.owner != owner and state.lease_deadline > self.now):
             return None
         state.owner, state.lease_deadline = owner, self.now + LEASE_S
-        return {"workflow": state.workflow, "owner": owner, "finished_steps": sorted(state.finished_steps)}
+        state.owners.add(owner)
+        return {
+            "workflow": state.workflow,
+            "owner": owner,
+            "finished_steps": sorted(state.finished_steps),
+            "is_first": len(state.owners) == 1,
+        }
 
     def find_claimable(self) -> list[str]:
         return [

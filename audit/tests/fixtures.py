@@ -180,7 +180,7 @@ def build_history(directory):
     blocked = build_run(directory, Variant.SERIALIZED, "blocked", 1, 0)
     runs = [passed, failed, blocked]
     history = History([["w0", "w1", "w2"], ["w3", "w4", "w5"]], ["a0", "a1", "a2"], directory / "public.pem", runs)
-    history.rounds -= {Round.CELLS, Round.AGENTS, Round.CANCELLATIONS}
+    history.rounds -= {Round.CELLS, Round.AGENTS, Round.CANCELLATIONS, Round.REPEATS}
     # Only this run lasts until the second fault, which takes a shard's majority.
     blocked.published_time = LATE_FAULT_TIME
     history.faults = [build_fault("w0", "w3", "coordinator"), build_fault("w0", "w1", time=LATE_FAULT_TIME)]
