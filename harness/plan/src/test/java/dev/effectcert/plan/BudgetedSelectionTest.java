@@ -45,7 +45,7 @@ class BudgetedSelectionTest {
     @Test
     void shouldSelectTheSameExperimentsInEveryProcess() {
         assertThat(Sha256.digestBytes(Json.encode(SELECTED)))
-                .isEqualTo("sha256:f688450072ebe2688d44095c65761f483bef3516799d8f236c48c1f05b10393a");
+                .isEqualTo("sha256:be7851196a81b60ce7965da0756f9096d43ced37e1796fc8df5c282b360a1e27");
     }
 
     @Test

@@ -52,9 +52,15 @@ final class PointTracker {
         return List.copyOf(observations);
     }
 
-    /** Returns the trigger of a point that no host's event reaches. It names the last executor. */
+    /** Returns the trigger of a point that no host's event reaches. It names the host of the fault that it follows at once, or else the last executor. */
     Trigger createDefaultTrigger() {
-        return new Trigger(cell.getSender(lastExecutor));
+        int host = injections
+                .streamStarted()
+                .filter(_ -> injections.findNextPoint().equals(Optional.of(Point.PREVIOUS_FAULT)))
+                .reduce((_, later) -> later)
+                .map(previous -> previous.getSender().host())
+                .orElse(lastExecutor);
+        return new Trigger(cell.getSender(host));
     }
 
     boolean isAwaited(Point point) {

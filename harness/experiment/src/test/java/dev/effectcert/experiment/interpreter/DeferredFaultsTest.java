@@ -40,6 +40,21 @@ class DeferredFaultsTest {
     }
 
     @Test
+    void shouldApplyAnImmediateFaultToTheHostOfThePreviousOne() {
+        FakeCell cell = new FakeCell(
+                new Injection(
+                        new Point(Point.Kind.REPLY, 0, "claim", Point.Filter.ANY),
+                        ActionKind.DELAY_MESSAGE,
+                        Release.COMPLETION),
+                new Injection(Point.PREVIOUS_FAULT, ActionKind.PAUSE_HOST, Release.COMPLETION));
+        cell.advanceClock(10);
+        cell.sendReply(2, "claim");
+        cell.advanceClock(100);
+
+        assertThat(cell.calls).contains("pause 2").doesNotContain("pause 0");
+    }
+
+    @Test
     void shouldPauseAFurtherMemberOnlyAfterTheRecoveryDeadline() {
         FakeCell cell = new FakeCell(new Injection(
                 Point.SUBMISSION,

@@ -37,9 +37,17 @@ final class ChildEnumerator {
         // A recovered parent must not start its finished child again.
         Stream<Injection> recoveries = Stream.of(
                 Enumerator.createCrash(manifest, gate), new Injection(gate, ActionKind.CRASH_ALL_HOSTS, AT_ONCE));
+        // The delay would permit a repeat on the sender's host, so the sender stays paused while its request arrives.
+        Stream<List<Injection>> lateRequests = points.stream()
+                .filter(point -> point.kind() == Kind.REQUEST)
+                .map(point -> List.of(
+                        new Injection(point, ActionKind.DELAY_MESSAGE, Release.SUCCESSOR_AT_GATE),
+                        new Injection(Point.PREVIOUS_FAULT, ActionKind.PAUSE_HOST, Release.COMPLETION)));
+        Stream<List<Injection>> singles = Stream.concat(
+                        messageFaults, Stream.of(new Injection(gate, ActionKind.HOLD_STEP, PAST_TIMEOUTS)))
+                .map(List::of);
         return Stream.concat(
-                Stream.concat(messageFaults, Stream.of(new Injection(gate, ActionKind.HOLD_STEP, PAST_TIMEOUTS)))
-                        .map(fault -> CONTINUED_BASE.withInjections(List.of(fault))),
+                Stream.concat(singles, lateRequests).map(CONTINUED_BASE::withInjections),
                 recoveries.map(
                         crash -> new Experiment(CONTINUED_BASE.workflow(), Precondition.SETTLED_STEP, List.of(crash))));
     }
