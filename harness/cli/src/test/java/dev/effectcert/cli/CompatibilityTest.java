@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.cli.offline.DefectCollector;
+import dev.effectcert.cli.offline.StoredRun;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.protocol.Json;
@@ -18,12 +19,14 @@ import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.result.ExperimentResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -238,6 +241,16 @@ class CompatibilityTest {
         RunVerifier.Result result = RunVerifier.verifyDirectory(output, key);
         assertThat(result.problems()).anyMatch(problem -> problem.contains(expectedText), expectedText);
         assertThat(result.isUnsupported()).isFalse();
+    }
+
+    @Test
+    void shouldListEveryExperimentOfAScenarioWorstFirst() throws IOException {
+        StoredRun run = new StoredRun(extractFixture(FIXTURE_DIRECTORY.resolve("0.6.0-fail.tar.gz")));
+
+        assertThat(run.listExperiments("crash/after-claim"))
+                .isSortedAccordingTo(Comparator.comparing(ExperimentResult::getGrade))
+                .map(result -> result.experiment().computeFirstHost())
+                .containsExactlyInAnyOrder(0, 1, 2);
     }
 
     private Path extractFixture(Path fixture) throws IOException {

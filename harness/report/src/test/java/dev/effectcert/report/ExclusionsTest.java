@@ -28,7 +28,24 @@ class ExclusionsTest {
                 .putPOJO(
                         "experiments",
                         new Coverage.Experiments(
-                                1, 1, 1, 0, 0, 0, 0, 0, 0, false, false, true, clockFaults, null, null, null, null));
+                                1,
+                                1,
+                                1,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                0,
+                                false,
+                                false,
+                                true,
+                                clockFaults,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null));
         ObjectNode run =
                 Json.MAPPER.valueToTree(RunOutput.openEvidence(directory).getRun());
         run.withObject("manifest").withObject("timings").put("clockSkewTolerance", tolerance);

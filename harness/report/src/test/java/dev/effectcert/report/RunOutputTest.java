@@ -233,6 +233,7 @@ class RunOutputTest {
                                 null,
                                 null,
                                 null,
+                                null,
                                 null));
 
         RunOutput.writeFiles(directory, Json.encode(verdict), SampleRun.KEY, SampleRun.COMMANDS);

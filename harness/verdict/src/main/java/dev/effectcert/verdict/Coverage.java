@@ -73,6 +73,7 @@ public record Coverage(
      * @param powerLoss null if the run planned none
      * @param landedInBatches the experiments that landed in a batch and never alone; null if there is none
      * @param budget null if the profile has none
+     * @param failures null if there is none, and before rules version 6
      */
     public record Experiments(
             int cells,
@@ -91,7 +92,15 @@ public record Coverage(
             @Nullable Integer possibleFailovers,
             @Nullable PowerLoss powerLoss,
             @Nullable Integer landedInBatches,
-            @Nullable Budget budget) {}
+            @Nullable Budget budget,
+            @Nullable Failures failures) {}
+
+    /**
+     * The experiments with a finding against the engine, of which the requirements list only a few.
+     *
+     * @param sample the first 100 in the order of {@link ExperimentFailure#sortByNovelty}
+     */
+    public record Failures(int count, List<ExperimentFailure> sample) {}
 
     /**
      * What the profile's {@code experiments.budget} selected and left out. The scenarios always run, and are not counted.

@@ -77,7 +77,7 @@ class ExperimentJudgeTest {
                 .usingRecursiveComparison()
                 .ignoringFields("clockFaults")
                 .isEqualTo(new Coverage.Experiments(
-                        2, 1, 1, 0, 0, 0, 0, null, 0, false, false, null, List.of(), null, null, null, null));
+                        2, 1, 1, 0, 0, 0, 0, null, 0, false, false, null, List.of(), null, null, null, null, null));
         assertThat(Verdict.decodeJson(verdict.encodeJson())).isEqualTo(verdict);
     }
 

@@ -4,32 +4,24 @@ import dev.effectcert.plan.EarlierFindings;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.RunOutput;
-import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.Status;
+import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.ExperimentFailure;
 import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The run that {@code --findings-from} names. Its signature is not checked, since its findings can only add experiments. */
 record EarlierRun(Verdict verdict) {
     private static final String OPTION = "--findings-from: ";
-    /** The other findings are about the lab, or about a repeat that was explained. */
-    private static final Set<Status> STATUSES = Set.of(Status.UNMET, Status.UNOBSERVABLE);
-
-    /** {@code similarCount} earlier findings have the same reason and actions. */
-    private record RankedExperiment(Experiment experiment, Status status, int similarCount) {}
+    private static final int FIRST_RULES_WITH_FAILURES = 6;
 
     /** Reads an output directory or a verdict file. */
     static EarlierRun read(Path path) throws IOException {
@@ -71,11 +63,15 @@ record EarlierRun(Verdict verdict) {
         return EarlierFindings.replaceExperiments(profile, selected);
     }
 
-    private static String describeSelection(int experimentCount, int selectedCount) {
+    private String describeSelection(int listedCount, int selectedCount) {
+        int experimentCount = listedCount
+                + findFailures()
+                        .map(failures -> failures.count() - failures.sample().size())
+                        .orElse(0);
         if (experimentCount == 0) {
             return "The earlier run has no finding from an experiment.";
         }
-        return "Repeating %s of the %s experiments with a finding in the earlier run.%s"
+        return "Repeating %s of the %s experiments with a finding in the earlier run.%s%s"
                 .formatted(
                         selectedCount,
                         experimentCount,
@@ -83,35 +79,32 @@ record EarlierRun(Verdict verdict) {
                                 ? ""
                                 : selectedCount == EarlierFindings.MAX_COUNT
                                         ? " That is the limit."
-                                        : " The others need --upgrade-from, or do not apply to this manifest.");
+                                        : " The others need --upgrade-from, or do not apply to this manifest.",
+                        verdict.rulesVersion() < FIRST_RULES_WITH_FAILURES
+                                ? " A verdict of that release lists only some of its failed experiments."
+                                : "");
     }
 
-    /** Violations come first. One defect can have many findings, so each reason and list of actions comes once before any comes twice. */
+    /** The requirements add the experiments that did not land, and are all that an earlier release has. */
     private List<Experiment> listExperiments() {
-        Map<List<?>, Integer> countsByKind = new HashMap<>();
-        List<RankedExperiment> ranked = new ArrayList<>();
-        for (Finding finding : verdict.requirements().stream()
+        Stream<ExperimentFailure> listed = verdict.requirements().stream()
                 .flatMap(row -> row.findings().stream())
-                .filter(finding -> STATUSES.contains(finding.reason().getStatus()))
-                .toList()) {
-            verdict.findExperiment(finding)
-                    .filter(experiment -> !experiment.injections().isEmpty())
-                    .ifPresent(experiment -> {
-                        List<?> kind = List.of(
-                                finding.reason(),
-                                experiment.injections().stream()
-                                        .map(Injection::action)
-                                        .toList());
-                        ranked.add(new RankedExperiment(
-                                experiment,
-                                finding.reason().getStatus(),
-                                countsByKind.merge(kind, 1, Integer::sum) - 1));
-                    });
-        }
-        return ranked.stream()
-                .sorted(Comparator.comparing(RankedExperiment::status).thenComparingInt(RankedExperiment::similarCount))
-                .map(RankedExperiment::experiment)
+                .flatMap(finding -> verdict.findExperiment(finding).stream()
+                        .map(experiment -> new ExperimentFailure(experiment, finding.reason())));
+        List<ExperimentFailure> failures = Stream.concat(
+                        listed, findFailures().stream().flatMap(all -> all.sample().stream()))
+                .filter(ExperimentFailure::isAgainstEngine)
                 .distinct()
                 .toList();
+        return ExperimentFailure.sortByNovelty(failures).stream()
+                .map(ExperimentFailure::experiment)
+                .distinct()
+                .toList();
+    }
+
+    private Optional<Coverage.Failures> findFailures() {
+        return Optional.ofNullable(verdict.coverage())
+                .map(Coverage::experiments)
+                .map(Coverage.Experiments::failures);
     }
 }

@@ -125,7 +125,7 @@ public final class ExplainCommand implements Callable<Integer> {
     }
 
     private String explainExperiment(StoredRun run) {
-        ExperimentResult result = run.getExperiment(target);
+        ExperimentResult result = run.listExperiments(target).getFirst();
         boolean isJudged = run.hasCurrentFormat();
         StringBuilder text = new StringBuilder(isJudged ? "" : UNJUDGED_NOTICE)
                 .append("Experiment %s%s. %s\n"

@@ -60,15 +60,21 @@ public final class StoredRun {
                 .findFirst();
     }
 
-    /** Throws {@link InvalidInputException} if {@code id} names no experiment or scenario. Look for a finding of that id first. */
-    public ExperimentResult getExperiment(String id) {
-        String experimentId = evidence.getPlan().getScenarios().stream()
-                .filter(scenario -> scenario.name().equalsIgnoreCase(id))
-                .map(scenario -> scenario.experiment().computeId())
-                .findFirst()
-                .orElse(id);
-        ExperimentResult result = getCells().experiments().get(experimentId);
-        if (result == null) {
+    /**
+     * Lists the experiment of {@code id}, or those of the scenario of that name, the worst result first. Throws {@link
+     * InvalidInputException} if there is none. Look for a finding of that id first.
+     */
+    public List<ExperimentResult> listExperiments(String id) {
+        List<ExperimentResult> results = Stream.concat(
+                        Stream.of(id),
+                        evidence.getPlan().getScenarios().stream()
+                                .filter(scenario -> scenario.name().equalsIgnoreCase(id))
+                                .map(scenario -> scenario.experiment().computeId()))
+                .flatMap(experimentId ->
+                        Stream.ofNullable(getCells().experiments().get(experimentId)))
+                .sorted(Comparator.comparing(ExperimentResult::getGrade))
+                .toList();
+        if (results.isEmpty()) {
             List<String> examples = streamFindings()
                     .flatMap(finding -> Stream.ofNullable(finding.id()))
                     .distinct()
@@ -82,7 +88,7 @@ public final class StoredRun {
                                     ? "its verdict lists no finding with an id"
                                     : "its findings include " + String.join(", ", examples)));
         }
-        return result;
+        return results;
     }
 
     private Stream<Finding> streamFindings() {

@@ -78,8 +78,10 @@ public final class ReplayCommand implements Callable<Integer> {
         StoredRun stored = new StoredRun(runDirectory);
         RunDescription run = stored.getEvidence().getRun();
         Finding finding = stored.findFinding(target).orElse(null);
+        List<ExperimentResult> namedResults = finding == null ? stored.listExperiments(target) : List.of();
         ReplaySelection selection = finding == null
-                ? new ReplaySelection(List.of(stored.getExperiment(target).experiment()), "")
+                ? new ReplaySelection(
+                        namedResults.stream().map(ExperimentResult::experiment).toList(), "")
                 : ReplaySelection.selectForFinding(finding, stored);
         stored.getEvidence().reportDefects();
         printText(selection.explanation());
@@ -98,8 +100,17 @@ public final class ReplayCommand implements Callable<Integer> {
         }
         int exitCode =
                 verdicts.stream().mapToInt(ReplaySummary::getExitCode).max().orElseThrow();
-        List<Finding> originalFindings =
-                finding == null ? stored.getExperiment(target).findings() : List.of(finding);
+        // The experiment may have failed for another defect with the same reason.
+        if (exitCode == ExitCodes.PASS && !isSameBuild && finding != null && finding.experiment() == null) {
+            printText("%s is from no experiment, so only the whole run can confirm its fix:\n  %s\n"
+                    .formatted(finding.id(), new RunCommands(engine, runDirectory).formatRun(run)));
+            return ExitCodes.BLOCKED;
+        }
+        List<Finding> originalFindings = finding == null
+                ? namedResults.stream()
+                        .flatMap(result -> result.findings().stream())
+                        .toList()
+                : List.of(finding);
         // With another build, the violation of another experiment could be a defect that was not meant to be fixed.
         if (exitCode == ExitCodes.RUNNER_BLOCKED
                 || originalFindings.stream().noneMatch(ReplayWindow::isAgainstEngine)

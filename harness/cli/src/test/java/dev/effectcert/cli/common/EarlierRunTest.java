@@ -17,6 +17,8 @@ import dev.effectcert.protocol.InvalidInputException;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
+import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.ExperimentFailure;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import java.io.ByteArrayOutputStream;
@@ -41,6 +43,7 @@ class EarlierRunTest {
     private final ByteArrayOutputStream log = new ByteArrayOutputStream();
     private final List<Finding> findings = new ArrayList<>();
     private final Map<String, Experiment> experiments = new HashMap<>();
+    private final Map<String, Object> coverage = new HashMap<>();
 
     @TempDir
     Path directory;
@@ -50,16 +53,33 @@ class EarlierRunTest {
         Experiment blocked = addFinding(Reason.EXPERIMENT_NOT_LANDED, ActionKind.DROP_NEXT_REQUESTS, 0);
         Experiment firstCrash = addFinding(Reason.REPEATED_EFFECT, ActionKind.CRASH_HOST, 0);
         Experiment secondCrash = addFinding(Reason.REPEATED_EFFECT, ActionKind.CRASH_HOST, 1);
+        Experiment thirdCrash = addFinding(Reason.REPEATED_EFFECT, ActionKind.CRASH_HOST, Point.Kind.EFFECT, 1);
         Experiment reset = addFinding(Reason.REPEATED_EFFECT, ActionKind.RESET_CONNECTIONS, 0);
         addFinding(Reason.REPEATED_EFFECT, ActionKind.UPGRADE_HOST, 0);
         addFinding(Reason.EXPERIMENT_DISTURBED, ActionKind.SUBMIT_AGAIN, 0);
         Path file = writeVerdict(MANIFEST.name());
 
-        Profile expected =
-                EarlierFindings.replaceExperiments(PROFILE, List.of(firstCrash, reset, secondCrash, blocked));
+        Profile expected = EarlierFindings.replaceExperiments(
+                PROFILE, List.of(firstCrash, secondCrash, reset, thirdCrash, blocked));
         assertThat(addFindings(directory, PROFILE)).isEqualTo(expected);
         assertThat(addFindings(file, PROFILE)).isEqualTo(expected);
-        assertThat(log.toString(StandardCharsets.UTF_8)).contains("Repeating 4 of the 5 experiments", "--upgrade-from");
+        assertThat(log.toString(StandardCharsets.UTF_8)).contains("Repeating 5 of the 6 experiments", "--upgrade-from");
+    }
+
+    @Test
+    void shouldTakeAFailedExperimentThatTheRequirementsDoNotList() throws IOException {
+        Experiment unlisted = addFinding(Reason.REPEATED_EFFECT, ActionKind.CRASH_HOST, 1);
+        findings.clear();
+        Experiment listed = addFinding(Reason.REPEATED_EFFECT, ActionKind.CRASH_HOST, 0);
+        coverage.put(
+                "experiments",
+                Map.of(
+                        "failures",
+                        new Coverage.Failures(150, List.of(new ExperimentFailure(unlisted, Reason.REPEATED_EFFECT)))));
+
+        assertThat(addFindings(writeVerdict(MANIFEST.name()), PROFILE))
+                .isEqualTo(EarlierFindings.replaceExperiments(PROFILE, List.of(listed, unlisted)));
+        assertThat(log.toString(StandardCharsets.UTF_8)).contains("Repeating 2 of the 151 experiments");
     }
 
     @Test
@@ -96,10 +116,14 @@ class EarlierRunTest {
     }
 
     private Experiment addFinding(Reason reason, ActionKind action, int step) {
+        return addFinding(reason, action, Point.Kind.GATE, step);
+    }
+
+    private Experiment addFinding(Reason reason, ActionKind action, Point.Kind kind, int step) {
         Experiment experiment = new Experiment(
                 WorkflowShape.TWO_STEPS,
                 Precondition.NONE,
-                List.of(new Injection(Point.atStep(Point.Kind.GATE, step), action, Release.AT_ONCE)));
+                List.of(new Injection(Point.atStep(kind, step), action, Release.AT_ONCE)));
         experiments.put(experiment.computeId(), experiment);
         findings.add(Finding.createForRun(reason, "").withExperiment(experiment.computeId()));
         return experiment;
@@ -116,6 +140,8 @@ class EarlierRunTest {
                         "requirements",
                         List.of(Map.of("findings", findings)),
                         "experiments",
-                        experiments)));
+                        experiments,
+                        "coverage",
+                        coverage)));
     }
 }

@@ -20,6 +20,7 @@ import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.verdict.Coverage;
+import dev.effectcert.verdict.ExperimentFailure;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.result.ExperimentResult;
@@ -315,7 +316,22 @@ final class CoverageChecker {
                         : null,
                 PowerLossCoverage.countExperiments(results),
                 batchedCount == 0 ? null : batchedCount,
-                budget.map(coverage -> coverage.describeBudget(results)).orElse(null));
+                budget.map(coverage -> coverage.describeBudget(results)).orElse(null),
+                sampleFailures(results));
+    }
+
+    private static Coverage.@Nullable Failures sampleFailures(Collection<ExperimentResult> results) {
+        List<ExperimentFailure> failures = ExperimentFailure.sortByNovelty(results.stream()
+                .flatMap(result -> result.findings().stream()
+                        .map(finding -> new ExperimentFailure(result.experiment(), finding.reason()))
+                        .filter(ExperimentFailure::isAgainstEngine)
+                        .limit(1))
+                .toList());
+        return failures.isEmpty()
+                ? null
+                : new Coverage.Failures(
+                        failures.size(),
+                        failures.stream().limit(Finding.MAX_LISTED_COUNT).toList());
     }
 
     private <E extends Event> List<TaskEvent<E>> listEvents(Class<E> type) {
