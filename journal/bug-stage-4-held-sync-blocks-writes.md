@@ -16,6 +16,6 @@
 That is sound only if nothing but the call's return reports the sync. With AIO and io_uring, another thread could read the completion of a sync that has had no effect.
 So the thread must be in `fsync`, `fdatasync`, `msync` or a write. Any other sync stays unanswered as before, and so does one whose thread may not be traced. That can only miss a defect.
 
-**Tests.** `VolatileDisksTest.shouldLetOtherThreadsWriteDuringAHeldSync`, for five ways of syncing. The variant `background-sync` fails under `held-syncs.json`, and `synced-log` passes.
+**Tests.** `VolatileDisksTest.shouldLetOtherThreadsWriteDuringAHeldSync`, for five ways of syncing. The variant `effectively-once-background-sync` fails under `held-syncs.json`, and `effectively-once` passes.
 
 **Cost.** None.

@@ -49,6 +49,7 @@ public final class VariantStore {
                 case "host-clock-lease" -> policy = new HostClockLease.Policy();
                 case "overwriting-creation" -> policy = new SubmissionDefects.OverwritingCreation();
                 case "bounded-history" -> policy = new SubmissionDefects.BoundedHistory();
+                case "background-sync" -> policy = new BackgroundSync();
                 case "unsynced-log" -> policy = new UnsyncedLog();
                 // Kind E: crash recovery truncates the outbox, like an unlogged table.
                 case "volatile-outbox" -> runRecovery(rocks -> deleteChildKeys(rocks, "delivery"));
