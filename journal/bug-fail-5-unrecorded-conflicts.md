@@ -1,6 +1,6 @@
 # FAIL-5: gRPC's `ABORTED` was no store error
 
-**Found** by a design review, by reading.
+**Found** by a design review, by reading. An independent test of the clients then showed the same with MariaDB's error 1020 (CLIENT-1).
 
 **Symptom.** A repeat after `ABORTED` was unjustified, although the same history with SQLSTATE 40001 was excused.
 
@@ -8,6 +8,6 @@
 
 **Fix.** They are recorded like PostgreSQL's. HTTP 409 stays an answer: engines use it for a lost claim and a stale completion, and a repeat after those must fail.
 
-**Test.** `TransientErrorTest`. No real gRPC or MySQL server was run.
+**Test.** `TransientErrorTest`. No real gRPC or MySQL server was run after the fix.
 
 **Cost.** None.

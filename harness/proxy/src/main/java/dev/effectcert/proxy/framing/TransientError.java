@@ -26,8 +26,8 @@ public record TransientError(String code, boolean isConflict) {
     /** A lock wait timeout, a deadlock, a changed row, a rollback by group replication, and a lock that is not available. */
     private static final Set<Integer> MYSQL_CONFLICTS = Set.of(1205, 1213, 1020, 3101, 3572);
 
-    /** A full disk or table, a read-only server, and an interrupted or timed out statement. */
-    private static final Set<Integer> MYSQL_UNAVAILABLE = Set.of(1021, 1114, 1290, 1836, 1317, 1969, 3024);
+    /** A full disk or table, a read-only server, a Galera node that is not ready, and an interrupted or timed out statement. */
+    private static final Set<Integer> MYSQL_UNAVAILABLE = Set.of(1021, 1047, 1114, 1290, 1836, 1317, 1969, 3024);
 
     private static final Pattern RESP_ERROR = Pattern.compile(
             "-(BUSY|CLUSTERDOWN|EXECABORT|LOADING|MASTERDOWN|MISCONF|NOREPLICAS|OOM|READONLY|TRYAGAIN)\\b");

@@ -2,7 +2,12 @@ package dev.effectcert.proxy.framing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransientErrorTest {
     @Test
@@ -23,6 +28,15 @@ class TransientErrorTest {
         assertThat(TransientError.findInMongo(encodeMongoError(11_000))).isEmpty();
         assertThat(TransientError.findInMongo("\4firstBatch\0" + encodeMongoError(112)))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1020, true", "1213, true", "3572, true", "1047, false", "1062,"})
+    void shouldRecognizeOnlyTheTransientErrorsOfMysql(int code, @Nullable Boolean isConflict) {
+        assertThat(TransientError.findInMysql(
+                                Unpooled.buffer().writeByte(MysqlReply.ERROR).writeShortLE(code))
+                        .map(TransientError::isConflict))
+                .isEqualTo(Optional.ofNullable(isConflict));
     }
 
     private static String encodeMongoError(int code) {

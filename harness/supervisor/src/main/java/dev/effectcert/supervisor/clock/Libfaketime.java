@@ -20,13 +20,15 @@ public final class Libfaketime {
                 .findFirst();
     }
 
-    /** Returns {@code library} with two features disabled, for which version 0.9.10 has no setting (journal/clock-faults.md). */
+    /** Returns {@code library} with two features disabled, for which version 0.9.10 has no setting (journal/clock-faults.md). The copy also loads in an image with an older glibc. */
     static byte[] readConfiguredCopy(Path library) throws IOException {
-        return Files.readString(library, ISO_8859_1)
+        byte[] copy = Files.readString(library, ISO_8859_1)
                 // Its wrapper shifts a monotonic deadline even if that clock is real, so Python's time.sleep fails.
                 .replace("clock_nanosleep\0", "CLOCK_NANOSLEEP\0")
                 // With an invalid semaphore name it creates no files in /dev/shm, which each SIGKILL would leak.
                 .replace("/faketime_sem_", "/faketime/sem_")
                 .getBytes(ISO_8859_1);
+        GlibcVersions.removeMergeVersions(copy);
+        return copy;
     }
 }

@@ -53,7 +53,14 @@ public final class ProcessClocks {
         boolean fakesMonotonic = shiftsMonotonic && !isShifted;
         // libc's malloc then replaces jemalloc, whose initialization deadlocks with libfaketime's, as in Debian's
         // Redis.
-        environment.put("LD_PRELOAD", libraryCopy + ":" + environment.getOrDefault("LD_PRELOAD", "") + ":libc.so.6");
+        environment.put(
+                "LD_PRELOAD",
+                String.join(
+                        ":",
+                        libraryCopy.toString(),
+                        environment.getOrDefault("LD_PRELOAD", ""),
+                        GlibcVersions.SPLIT_LIBRARIES,
+                        "libc.so.6"));
         environment.put("FAKETIME_TIMESTAMP_FILE", getOffsetFile(processName).toString());
         environment.put("FAKETIME_CACHE_DURATION", "0");
         environment.put("FAKETIME_DONT_FAKE_MONOTONIC", fakesMonotonic ? "0" : "1");

@@ -67,6 +67,26 @@ class ProcessClocksTest {
         assertThat(clocks.hasSeenOffset("host")).isFalse();
     }
 
+    @Test
+    void shouldRequireNoGlibcThatHasMergedItsLibraries() throws IOException {
+        var _ = openClocks(/* shiftsMonotonic= */ false);
+
+        Process ldd = new ProcessBuilder(
+                        "ldd",
+                        "--verbose",
+                        "--function-relocs",
+                        directory.resolve("libfaketime.so").toString())
+                .redirectErrorStream(true)
+                .start();
+
+        String output = new String(ldd.getInputStream().readAllBytes(), UTF_8);
+        assertThat(output).doesNotContain("undefined symbol");
+        // The requirements of its own dependencies follow.
+        assertThat(output.split("libfaketime.so:\n", -1)[1].split(":\n", -1)[0])
+                .contains("libc.so.6 (GLIBC_")
+                .doesNotContain("GLIBC_2.32", "GLIBC_2.34");
+    }
+
     private ProcessClocks openClocks(boolean shiftsMonotonic) {
         assumeTrue(Libfaketime.findLibrary().isPresent(), "libfaketime is not installed");
         return new ProcessClocks(Libfaketime.findLibrary().orElseThrow(), directory, directory, shiftsMonotonic);
