@@ -67,7 +67,7 @@
   @endif
   @if(coverage.tasks() != null)
     <p id="tasks">The run had ${Formats.formatQuantity(coverage.tasks().total(), "task")}. Lost, disturbed or stopped, and so without coverage: ${coverage.tasks().discarded()}.</p>
-    @template.listing("Findings that the loss or a pause of an agent may explain, and that another attempt decided", coverage.tasks().undecidedFindings())
+    @template.listing("Findings that an interrupted task left undecided", coverage.tasks().undecidedFindings())
     @template.listing("Failures of the engine's processes that did not recur", coverage.tasks().processFailures())
   @endif
 </section>

@@ -73,6 +73,7 @@ final class GroundTruthComparison {
                 (requirement, finding) -> findings.computeIfAbsent(requirement, _ -> new ArrayList<>())
                         .add(finding));
         assertThat(rejudged.requirements()).isEqualTo(verdict.requirements());
+        findings.values().forEach(row -> row.removeIf(finding -> finding.reason() == Reason.UNDECIDED_FINDING));
         verdict.coverage().tasks().undecidedFindings().stream()
                 .filter(finding -> finding.cell() != null)
                 .forEach(findings.computeIfAbsent(Requirement.SINGLE_EFFECT, _ -> new ArrayList<>())::add);

@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.Watermark;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.run.RunShare;
@@ -113,6 +114,7 @@ final class TaskSession implements AutoCloseable {
         monitor = new TaskMonitor(
                 plan, assignment.outageTimeout(), work::isTimeCritical, this::failTask, this::passDrainDeadline);
         tasks.startTask(this::monitorTask);
+        tasks.startTask(this::recordWatermarks);
         workspace.addSession(this);
         LOG.info("Started task {} of run {}", id.number(), id.runId());
     }
@@ -226,6 +228,22 @@ final class TaskSession implements AutoCloseable {
                     !gateway.isSealPrepared() && !work.isStopped(),
                     gateway.isQuietDelayed(),
                     gateway.getAccruedQuiet()));
+        }
+    }
+
+    /** Blocks until the calling thread is interrupted. */
+    private void recordWatermarks() {
+        WatermarkTimer timer = new WatermarkTimer(context.plan().getStallThreshold());
+        long lastCandidateNs = getRecorder().getTimeNs();
+        while (true) {
+            Waits.sleepFor(WatermarkTimer.PERIOD);
+            workspace.awaitEventLoops();
+            long completeNs = work.listHosts().stream()
+                    .mapToLong(host -> host.getMonitor().findCompleteNs())
+                    .reduce(Waits.awaitResult(gateway.findCompleteNs()), Math::min);
+            Duration interval = Duration.ofNanos(getRecorder().getTimeNs() - lastCandidateNs);
+            lastCandidateNs += interval.toNanos();
+            timer.addCandidate(completeNs, interval).ifPresent(dueNs -> context.recordEvent(new Watermark(dueNs)));
         }
     }
 

@@ -39,6 +39,7 @@ final class Workspace implements Recorder, AutoCloseable {
     private final RunDirectory directory;
     private final Sandbox sandbox;
     private final Vertx vertx;
+    private final List<EventExecutor> eventLoops;
     private final TaskScope probes = new TaskScope(cause -> failTasks("a probe failed: " + cause));
     private final List<TaskSession> sessions = new CopyOnWriteArrayList<>();
     private volatile boolean hasFailed;
@@ -51,7 +52,7 @@ final class Workspace implements Recorder, AutoCloseable {
         vertx = VertxRuntime.createVertxForAliases(HOST_EVENT_LOOP_COUNT);
         directory.getPrograms().setListener(this::recordEvent);
         sandbox.startMonitor(this::stopAtLimit, cause -> failTasks(String.valueOf(cause.getMessage())));
-        List<EventExecutor> eventLoops = StreamSupport.stream(
+        eventLoops = StreamSupport.stream(
                         ((VertxInternal) vertx).nettyEventLoopGroup().spliterator(), false)
                 .toList();
         probes.startTask(() -> EventLoopProbe.recordStalls(eventLoops, plan.getStallThreshold(), this));
@@ -81,6 +82,11 @@ final class Workspace implements Recorder, AutoCloseable {
     /** Returns why this agent cannot stage a loss of power, if so. Blocks. */
     Optional<String> findPowerLossFailure() {
         return powerLossProbe.findFailure();
+    }
+
+    /** Blocks while an event loop stalls, since the record of a stall follows its end. */
+    void awaitEventLoops() {
+        EventLoopProbe.awaitEventLoops(eventLoops);
     }
 
     boolean hasFailed() {

@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +140,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (isBacklogged || pauses.isPaused()) {
             pauses.setPaused(isBacklogged, loop.getTimeNs());
         }
+    }
+
+    /** Streams the start of the current pause in reading, if there is one. */
+    LongStream streamOpenWaitsNs() {
+        return pauses.isPaused() ? LongStream.of(pauses.getStartNs()) : LongStream.empty();
     }
 
     /** An attempt is timed from its read, so its wait in the socket needs a record of its own. */

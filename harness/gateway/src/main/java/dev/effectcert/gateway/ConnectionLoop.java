@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +172,20 @@ final class ConnectionLoop {
                     List.copyOf(unackedAttempts.values()).stream()
                             .filter(attempt -> attempt.isUnackedFor(minDelayNs))
                             .forEach(attempt -> attempt.recordMissingAck(AckOutcome.WITHHELD));
+                },
+                eventLoop);
+    }
+
+    /** See {@link Gateway#findCompleteNs}. */
+    CompletableFuture<Long> findCompleteNs() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long nowNs = getTimeNs();
+                    stalls.recordStall();
+                    return LongStream.concat(
+                                    unackedAttempts.values().stream().flatMapToLong(PendingAttempt::streamOpenWaitsNs),
+                                    connections.stream().flatMapToLong(Connection::streamOpenWaitsNs))
+                            .reduce(nowNs, Math::min);
                 },
                 eventLoop);
     }

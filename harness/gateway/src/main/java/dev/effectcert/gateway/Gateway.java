@@ -28,6 +28,9 @@ public interface Gateway extends DeploymentGateway {
     /** Returns the time of the last record of a stall of the agent, its tunnels, its disk or the witness. */
     long getLastStallNs();
 
+    /** Records the gateway's own stalls, and completes with a time before which no wait for an ack or for a read is still open. */
+    CompletableFuture<Long> findCompleteNs();
+
     /** Plants canaries from now until the seal, and completes once one has passed through every shard. Idempotent. */
     CompletableFuture<Void> startCanaries();
 

@@ -65,6 +65,13 @@ final class GatewayLoops implements Recorder {
                 latenciesNs.getMaxValue()));
     }
 
+    CompletableFuture<Long> findCompleteNs() {
+        return loops.stream()
+                .map(ConnectionLoop::findCompleteNs)
+                .reduce((first, second) -> first.thenCombine(second, Math::min))
+                .orElseThrow();
+    }
+
     /** Polls twice: once to accept the waiting connections, and once to read them. */
     CompletableFuture<Void> drainSockets() {
         return callEach(loops, ConnectionLoop::drainSockets)

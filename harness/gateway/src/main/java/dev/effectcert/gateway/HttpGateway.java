@@ -182,6 +182,11 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Long> findCompleteNs() {
+        return loops.findCompleteNs();
+    }
+
+    @Override
     public void setHooks(GatewayHooks hooks) {
         mainTenant.setHooks(hooks);
     }

@@ -10,6 +10,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.plan.Partition;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a valid attempt from its record to its ack. Confined to its {@link ConnectionLoop}. */
@@ -62,6 +63,13 @@ final class PendingAttempt {
 
     boolean isUnackedFor(long delayNs) {
         return unackedRecord != null && loop.getElapsedNs(unackedRecord.timeNs()) >= delayNs;
+    }
+
+    /** Streams the start of an engine host's wait for this ack. A canary waits for its one shard, and excuses nothing. */
+    LongStream streamOpenWaitsNs() {
+        return unackedRecord != null && attempt.sender().isEngineHost()
+                ? LongStream.of(unackedRecord.timeNs())
+                : LongStream.empty();
     }
 
     void recordMissingAck(AckOutcome outcome) {

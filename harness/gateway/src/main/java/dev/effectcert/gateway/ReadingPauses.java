@@ -27,6 +27,10 @@ final class ReadingPauses {
         return isPaused;
     }
 
+    long getStartNs() {
+        return startNs;
+    }
+
     void setPaused(boolean paused, long nowNs) {
         long maxGapNs = thresholdNs / GAPS_PER_THRESHOLD;
         if (isPaused) {

@@ -97,7 +97,7 @@ final class Exclusions {
                     .formatted(Formats.formatQuantity(tasks.discarded(), "task")));
         }
         if (tasks != null && !tasks.undecidedFindings().isEmpty()) {
-            exclusions.add("%s that the loss or a pause of an agent may explain; see coverage.tasks in verdict.json."
+            exclusions.add("%s that an interrupted task left undecided; see coverage.tasks in verdict.json."
                     .formatted(Formats.formatQuantity(tasks.undecidedFindings().size(), "finding")));
         }
         if (tasks != null && !tasks.processFailures().isEmpty()) {

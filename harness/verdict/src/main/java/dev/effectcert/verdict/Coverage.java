@@ -43,7 +43,7 @@ public record Coverage(
      * The tasks of a run.
      *
      * @param discarded those that give no coverage, because they were lost or disturbed, or a process of the engine failed
-     * @param undecidedFindings the first 100 that a missing record or a pause of an agent may explain, and that another task's attempt decides
+     * @param undecidedFindings the first 100 that a missing record could refute. From rules version 6 on, they deny a pass
      * @param processFailures the first 100 failures of an engine's process that did not recur in the same experiment
      * @param firstLossCause null unless an agent recorded why it lost a task, which one that is killed cannot do
      */

@@ -72,8 +72,7 @@ public record Diagnosis(Duplicates duplicates, List<Cause> causes) {
         if (!undecided.isEmpty()) {
             return createDuplicates(
                     DuplicateStatus.UNDETERMINED,
-                    " It did so in work that was interrupted, and does not affect the outcome."
-                            + formatReference(undecided));
+                    " It did so in work that was interrupted." + formatReference(undecided));
         }
         if (rows.stream().anyMatch(row -> CONCEALING_REASONS.contains(row.reason()))
                 || !selectFindings(findings, CONCEALING_REASONS).isEmpty()) {

@@ -44,6 +44,10 @@ public enum Reason {
             "A responsive host kept resending an acknowledged delivery past redeliveryHorizon.",
             "Stop resending a delivery once it is acknowledged."),
 
+    UNDECIDED_FINDING(
+            RUNNER_BLOCKED,
+            "A step ran again or lost its effect in a task that the lab interrupted, and the records that could decide it are missing.",
+            Advice.RUN_AGAIN),
     NOT_JUDGED(RUNNER_BLOCKED, "The harness did not judge the evidence.", Advice.RUN_AGAIN),
     HARNESS_FAILED(RUNNER_BLOCKED, "The run was cancelled, or a part of the harness failed.", Advice.RUN_AGAIN),
     STREAM_DEFECTIVE(RUNNER_BLOCKED, "A file of the evidence is missing, damaged or not closed.", Advice.RUN_AGAIN),

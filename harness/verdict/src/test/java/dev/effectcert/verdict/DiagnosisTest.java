@@ -104,9 +104,12 @@ class DiagnosisTest {
     @Test
     void shouldNotDenyADuplicateWhoseFindingIsVoid() {
         assertThat(getDuplicateStatus(repeatStep().removeStream(new StreamId(1, 0, 1))))
+                .isEqualTo(DuplicateStatus.UNDETERMINED);
+        assertThat(getDuplicateStatus(History.create().removeStream(new StreamId(1, 0, 1))))
                 .isEqualTo(DuplicateStatus.UNKNOWN);
-        assertThat(getDuplicateStatus(repeatStep().addEvents(0, 0, new LimitExceeded("memoryMib", "the limit is 1"))))
-                .isEqualTo(DuplicateStatus.UNKNOWN);
+        assertThat(getDuplicateStatus(
+                        repeatStep().addEvents(5000, 0, new LimitExceeded("memoryMib", "the limit is 1"))))
+                .isEqualTo(DuplicateStatus.UNDETERMINED);
     }
 
     @Test

@@ -110,13 +110,13 @@ class EvidenceCompleteTest {
     }
 
     @Test
-    void shouldVoidAnUnjustifiedRepeatWhenEvidenceIsIncomplete() {
+    void shouldLeaveAnUnjustifiedRepeatUndecidedWhenEvidenceIsIncomplete() {
         History.create(Guarantee.EFFECTIVELY_ONCE)
                 .removeStream(new StreamId(1, 0, 0))
                 .scriptLoadStep()
                 .sendEffect(A, "first", 10)
                 .sendEffect(B, "second", 20)
-                .assertReasons(Requirement.SINGLE_EFFECT, EVIDENCE_INCOMPLETE);
+                .assertReasons(Requirement.SINGLE_EFFECT, Reason.UNDECIDED_FINDING, EVIDENCE_INCOMPLETE);
     }
 
     @Test

@@ -10,7 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The evidence of a lost task: no stream of {@code source} is closed, and it has only the records that are {@code isStored}. */
-public record FencedEvidence(EvidenceSource source, Predicate<EvidenceRecord> isStored) implements EvidenceSource {
+public record FencedEvidence(EvidenceSource source, Predicate<EvidenceRecord> isStored, String defect)
+        implements EvidenceSource {
+    public FencedEvidence(EvidenceSource source, Predicate<EvidenceRecord> isStored) {
+        this(source, isStored, UNCLOSED_STREAM_DEFECT);
+    }
+
     @Override
     public RunDescription getRun() {
         return source.getRun();
@@ -33,6 +38,6 @@ public record FencedEvidence(EvidenceSource source, Predicate<EvidenceRecord> is
                         consumer.accept(record);
                     }
                 })
-                .or(() -> Optional.of("stream " + stream + UNCLOSED_STREAM_DEFECT));
+                .or(() -> Optional.of("stream " + stream + defect));
     }
 }

@@ -59,6 +59,7 @@ final class History {
     final Set<Integer> scriptedClosings = new HashSet<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Set<StreamId> missingStreams = new HashSet<>();
+    private boolean hasWatermarks;
 
     History(RunDescription run) {
         this(run, List.of());
@@ -77,7 +78,8 @@ final class History {
 
     /** Returns a passing task of this run. */
     History createTask(int number, boolean hasMainDeployment) {
-        return new History(run.describeTask(number, hasMainDeployment ? run.agentCount() : 1, hasMainDeployment), plan);
+        return new History(run.describeTask(number, hasMainDeployment ? run.agentCount() : 1, hasMainDeployment), plan)
+                .addWatermarks();
     }
 
     static History create() {
@@ -200,6 +202,11 @@ final class History {
         return this;
     }
 
+    History addWatermarks() {
+        hasWatermarks = true;
+        return this;
+    }
+
     History removeStream(StreamId stream) {
         missingStreams.add(stream);
         return this;
@@ -244,7 +251,7 @@ final class History {
                     entry.event instanceof AckAnomaly anomaly ? linkAnomaly(anomaly, timeNs, records) : entry.event;
             records.add(new EvidenceRecord(new RecordId(entry.agent, sequences[entry.agent]++), timeNs, event));
         }
-        return records;
+        return hasWatermarks ? Watermarks.addWatermarks(records, plan) : records;
     }
 
     /** Gives each cell that had work the closing workflow of a correct engine, unless a test has scripted or omitted it. */
@@ -292,7 +299,7 @@ final class History {
     }
 
     MemoryEvidence toEvidence() {
-        var evidence = MemoryEvidence.distributeRecords(run, listRecords()).withPlan(plan);
+        var evidence = MemoryEvidence.distributeRecords(run, plan, listRecords());
         evidence.streams().keySet().removeAll(missingStreams);
         return evidence;
     }

@@ -6,9 +6,7 @@ import static dev.effectcert.verdict.TaskScript.SINGLE;
 import static dev.effectcert.verdict.TaskScript.startSingle;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.WorkIds;
 import dev.effectcert.evidence.event.CellEvent.InCell;
@@ -16,20 +14,20 @@ import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
+import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
-import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.protocol.manifest.Guarantee;
-import dev.effectcert.verdict.experiment.ExperimentJudge;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -118,10 +116,10 @@ class LostCellTest {
     @CsvSource({
         "EXACTLY_ONCE, true, FAIL, 0",
         "EXACTLY_ONCE, false, FAIL, 0",
-        "EFFECTIVELY_ONCE, true, PASS, 1",
-        "EFFECTIVELY_ONCE, false, PASS, 1"
+        "EFFECTIVELY_ONCE, true, FAIL, 0",
+        "EFFECTIVELY_ONCE, false, RUNNER_BLOCKED, 1"
     })
-    void shouldCountARepeatJustBeforeTheLossOnlyIfNoRecordCouldRefuteIt(
+    void shouldCountARepeatOnlyIfNoMissingRecordCouldRefuteIt(
             Guarantee guarantee, boolean hasEnded, Outcome expected, int expectedUndecidedCount) {
         startRun(guarantee);
         startSingle(lostCell).sendEffect(B, "second");
@@ -134,7 +132,7 @@ class LostCellTest {
     }
 
     @Test
-    void shouldLetTheNextAttemptDecideAnUndecidedRepeat() {
+    void shouldListAnUndecidedRepeatBesideTheViolationOfTheNextAttempt() {
         startRun(Guarantee.EFFECTIVELY_ONCE);
         startSingle(lostCell).sendEffect(B, "second");
         startSingle(run.addCell()).sendEffect(B, "second").endExperiment();
@@ -175,33 +173,49 @@ class LostCellTest {
         assertVerdict(Outcome.PASS, 0);
     }
 
-    /** A hold is recorded at its release. */
+    /** The lease is 2 s. A hold gets its length only at its release. */
     @ParameterizedTest
-    @EnumSource(names = {"DELAY_MESSAGE", "WITHHOLD_ACK"})
-    void shouldOnlyListARepeatDuringAHoldWhoseRecordWasLost(ActionKind hold) {
+    @CsvSource({"true, 2500, PASS, 0", "true, 500, RUNNER_BLOCKED, 1", "false, 2500, RUNNER_BLOCKED, 1"})
+    void shouldLetAnOpenHoldExplainARepeat(
+            boolean hasHold, long delayMs, Outcome expected, int expectedUndecidedCount) {
         startRun(Guarantee.EFFECTIVELY_ONCE);
-        lostCell.startExperiment(CellScript.createExperiment(hold))
+        lostCell.startExperiment(CellScript.createExperiment(ActionKind.DELAY_MESSAGE))
                 .sendEffect(A, "first")
-                .applyAction(0)
-                .advanceTime(2500)
+                .applyAction(0, new MessageHoldStarted(hasHold ? A : B, "renew", true, false))
+                .advanceTime(delayMs)
                 .sendEffect(B, "second");
 
-        assertVerdict(Outcome.PASS, 1);
+        assertVerdict(expected, expectedUndecidedCount);
+    }
+
+    /** An outbox has 13 s, and a watermark trails its record by 1 s. */
+    @ParameterizedTest
+    @CsvSource({"12000, false, PASS, 0", "16000, false, FAIL, 0", "16000, true, RUNNER_BLOCKED, 1"})
+    void shouldCountAMissingEffectOnceAnOutboxWouldHaveSentIt(
+            long lossMs, boolean isBusy, Outcome expected, int expectedUndecidedCount) {
+        startRun(Guarantee.EXACTLY_ONCE);
+        lostCell.startExperiment(SINGLE).submitAgain(0).endExperiment();
+        if (isBusy) {
+            lostCell.advanceTo(8000).submitWorkflow().sendEffect(A, "first").completeWorkflow();
+        }
+        run.loseTask(LOST_TASK, lossMs);
+
+        assertVerdict(expected, expectedUndecidedCount);
     }
 
     @Test
-    void shouldOnlyListAMissingEffect() {
+    void shouldNotAgeAMissingEffectWhileItsHostIsDown() {
         startRun(Guarantee.EXACTLY_ONCE);
-        lostCell.startExperiment(SINGLE).submitAgain(0).endExperiment();
+        lostCell.startExperiment(SINGLE).submitAgain(0).endExperiment().addEvents(new HostExited(A, 1, false));
+        run.loseTask(LOST_TASK, 60_000);
 
-        assertVerdict(Outcome.PASS, 1);
+        assertVerdict(Outcome.PASS, 0);
     }
 
     enum MissingProof {
         NONE,
-        OWNER_ACTIVITY,
+        WATERMARK,
         EXPERIMENT_END,
-        PROBE_TIME,
         GAPLESS_RECORDS,
         PROMPT_STORE
     }
@@ -212,34 +226,22 @@ class LostCellTest {
         startRun(Guarantee.EFFECTIVELY_ONCE);
         startSingle(lostCell).addAgentEvents(new LatencySample(0, 0, 0, 0));
         if (missing == MissingProof.PROMPT_STORE) {
-            lostCell.addEvents(new ServiceDelayed(A, "poll", 1, 1));
+            lostCell.addEvents(new ServiceDelayed(A, "poll", 1, MILLISECONDS.toNanos(600)));
         }
         lostCell.sendEffect(B, "second").completeWorkflow();
         if (missing != MissingProof.EXPERIMENT_END) {
             lostCell.addEvents(new ExperimentEnded());
         }
-        runLaterWorkflows(missing == MissingProof.OWNER_ACTIVITY ? List.of(B) : List.of(A, B));
-        lostCell.advanceTime(missing == MissingProof.PROBE_TIME ? 100 : 1100)
+        lostCell.advanceTime(missing == MissingProof.WATERMARK ? 1100 : 2100)
                 .addAgentEvents(new HarnessFailed("the disk is full"));
         run.loseTask(
                 LOST_TASK,
                 record -> History.getTimeMs(record) <= LOSS_MS
                         && !(missing == MissingProof.GAPLESS_RECORDS && record.event() instanceof LatencySample));
 
-        assertVerdict(missing == MissingProof.NONE ? Outcome.FAIL : Outcome.PASS, missing == MissingProof.NONE ? 0 : 1);
-    }
-
-    /** The disk's probe sleeps for half of the stall threshold, and then waits for all of it. */
-    @ParameterizedTest
-    @CsvSource({"700, PASS, 1", "1100, FAIL, 0"})
-    void shouldFailUnjustifiedRepeatOnlyOnceADiskStallWouldBeOnRecord(
-            long survivalMs, Outcome expected, int expectedUndecidedCount) {
-        startRun(Guarantee.EFFECTIVELY_ONCE);
-        startSingle(lostCell).sendEffect(B, "second").endExperiment();
-        runLaterWorkflows(List.of(A, B));
-        lostCell.advanceTime(survivalMs).addAgentEvents(new HarnessFailed("the disk is full"));
-
-        assertVerdict(expected, expectedUndecidedCount);
+        assertVerdict(
+                missing == MissingProof.NONE ? Outcome.FAIL : Outcome.RUNNER_BLOCKED,
+                missing == MissingProof.NONE ? 0 : 1);
     }
 
     /** Otherwise an engine could be tried again until it passed. */
@@ -251,25 +253,15 @@ class LostCellTest {
                 .sendEffect(B, "second")
                 .addEvents(new HostStalled(A, MILLISECONDS.toNanos(2510)))
                 .endExperiment();
-        runLaterWorkflows(List.of(A, B));
 
         assertVerdict(Outcome.BLOCKED, 0);
     }
 
-    /** The correct engine's owner stalls and loses its lease. Its agent is lost before that stall ends. */
-    @Test
-    void limitUnjustifiedRepeatJustBeforeTheLossOfItsAgentDoesNotFail() {
-        List<EvidenceRecord> correct = recordTakeover(/* isOwnerStalled= */ true, Reason.UNDETERMINED_REPEAT);
-        List<EvidenceRecord> broken = recordTakeover(/* isOwnerStalled= */ false, Reason.UNJUSTIFIED_REPEAT);
-
-        assertThat(broken).isEqualTo(correct);
-        assertThatThrownBy(() ->
-                        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(Outcome.FAIL))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("PASS");
-    }
-
-    private List<EvidenceRecord> recordTakeover(boolean isOwnerStalled, Reason expectedWithoutLoss) {
+    /** The owner of a correct engine stalls and loses its lease. Its agent is lost before that stall ends. */
+    @ParameterizedTest
+    @CsvSource({"true, RUNNER_BLOCKED, 1", "false, FAIL, 0"})
+    void shouldNotFailARepeatWhileAStallIsStillOpen(
+            boolean isOwnerStalled, Outcome expected, int expectedUndecidedCount) {
         startRun(Guarantee.EFFECTIVELY_ONCE);
         startSingle(lostCell)
                 .advanceTime(2500)
@@ -279,13 +271,8 @@ class LostCellTest {
         if (isOwnerStalled) {
             lostCell.addEvents(new HostStalled(A, MILLISECONDS.toNanos(5535)));
         }
-        History history = run.getTask(LOST_TASK);
-        assertThat(ExperimentJudge.judgeCells(history.toEvidence()).findings())
-                .extracting(row -> row.finding().reason())
-                .contains(expectedWithoutLoss);
-        return history.listRecords().stream()
-                .filter(record -> History.getTimeMs(record) <= LOSS_MS)
-                .toList();
+
+        assertVerdict(expected, expectedUndecidedCount);
     }
 
     private void startRun(Guarantee guarantee) {
@@ -295,16 +282,12 @@ class LostCellTest {
         run.loseTask(LOST_TASK, LOSS_MS);
     }
 
-    private void runLaterWorkflows(List<Sender> senders) {
-        senders.forEach(
-                sender -> lostCell.submitWorkflow().sendEffect(sender, "first").completeWorkflow());
-    }
-
     private void assertVerdict(Outcome expected, int expectedUndecidedCount) {
         Verdict verdict = run.addPassingCell().judgeRun();
         assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(expected);
         assertThat(verdict.coverage().tasks().undecidedFindings()).hasSize(expectedUndecidedCount);
-        assertThat(verdict.summary().contains("undecided"))
-                .isEqualTo(expectedUndecidedCount > 0 && expected == Outcome.PASS);
+        assertThat(verdict.diagnoseResults().causes().stream()
+                        .anyMatch(cause -> cause.reason() == Reason.UNDECIDED_FINDING))
+                .isEqualTo(expectedUndecidedCount > 0);
     }
 }

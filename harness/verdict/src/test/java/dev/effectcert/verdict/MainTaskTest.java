@@ -14,6 +14,7 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,33 +63,96 @@ class MainTaskTest {
                 .returns(FIRST_TASK, Finding::task);
     }
 
-    /** The hosts of agent 0 send other effects at 3 s, which shows that no stall of theirs is missing. */
+    /** A watermark trails its record by 1 s. No host sends anything after the repeat. */
     @ParameterizedTest
-    @CsvSource({"10000, 10000, FAIL, 0", "3200, 10000, PASS, 1", "10000, 500, PASS, 1"})
-    void shouldCountAnUnjustifiedRepeatOnlyIfEveryMemberOutlivedIt(
+    @CsvSource({"2000, 2000, FAIL, 0", "1900, 10000, RUNNER_BLOCKED, 1", "10000, 500, RUNNER_BLOCKED, 1"})
+    void shouldCountAnUnjustifiedRepeatOnlyIfEveryWatermarkHasPassedIt(
             long ownEndMs, long otherEndMs, Outcome expected, int expectedUndecidedCount) {
         startRun(Guarantee.EFFECTIVELY_ONCE);
-        first.scriptLoadStep()
-                .holdAtGate(A, "first", 50, 60)
-                .sendEffect(A, "first", 100)
-                .holdAtGate(B, "second", 150, 160)
-                .sendEffect(B, "second", 200);
-        first.scriptLoadStep(3).sendEffect(A, "later", 3000).sendEffect(B, "later", 3010);
-        run.loseTask(
-                FIRST_TASK, record -> History.getTimeMs(record) <= (record.id().agent() == 0 ? ownEndMs : otherEndMs));
+        first.scriptLoadStep().sendEffect(A, "first", 100).sendEffect(B, "second", 200);
+        loseFirst(ownEndMs, otherEndMs);
 
-        assertThat(run.judgeRun().outcome()).isEqualTo(expected == Outcome.FAIL ? expected : Outcome.RUNNER_BLOCKED);
+        assertThat(run.judgeRun().outcome()).isEqualTo(expected);
+        assertThat(evaluateFirst()).isEqualTo(expected == Outcome.FAIL ? ItemResult.VIOLATED : ItemResult.BLOCKED);
+        assertVerdictWithSecondTask(expected, expectedUndecidedCount);
+    }
+
+    @Test
+    void shouldJudgeARepeatByTheEarliestRecordsThatProveIt() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        first.scriptLoadStep()
+                .sendEffect(A, "first", 100)
+                .sendEffect(B, "second", 200)
+                .sendEffect(A, "third", 19_900);
+        run.loseTask(FIRST_TASK, 20_000);
+
+        assertThat(assertVerdictWithSecondTask(Outcome.FAIL, 0)
+                        .getResult(Requirement.SINGLE_EFFECT)
+                        .findings())
+                .singleElement()
+                .satisfies(finding -> assertThat(finding.message()).contains("2 distinct"));
+    }
+
+    @Test
+    void shouldFailARedeliveryThatOutlastsItsTask() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        first.scriptLoadStep()
+                .completeWorkflow(100)
+                .sendEffect(
+                        A,
+                        "first",
+                        LongStream.rangeClosed(0, 40).map(index -> index * 500).toArray());
+        run.loseTask(FIRST_TASK, 20_000);
+
+        assertThat(assertVerdictWithSecondTask(Outcome.FAIL, 0)
+                        .getResult(Requirement.BOUNDED_REDELIVERY)
+                        .reason())
+                .isEqualTo(Reason.ENDLESS_REDELIVERY);
+    }
+
+    /** An outbox has 13 s. */
+    @ParameterizedTest
+    @CsvSource({"LOSS, 10000, PASS", "LOSS, 20000, FAIL", "ABORT, 20000, FAIL", "LIMIT, 20000, FAIL"})
+    void shouldKeepALostEffect(TaskEnding ending, long endMs, Outcome expected) {
+        startRun(Guarantee.EXACTLY_ONCE);
+        first.scriptLoadStep().completeWorkflow(100);
+        run.replaceEvidence(
+                FIRST_TASK,
+                ending.endTask(
+                        first.toEvidence(),
+                        first.listRecords().stream()
+                                .filter(record -> History.getTimeMs(record) <= endMs)
+                                .toList()));
+
+        assertVerdictWithSecondTask(expected, 0);
+    }
+
+    /** Agent 1 is lost at 1 s, and the hosts of agent 0 take its step over. */
+    @ParameterizedTest
+    @CsvSource({"60000, 1, PASS, 0", "60000, 2, RUNNER_BLOCKED, 1", "500, 1, RUNNER_BLOCKED, 1"})
+    void shouldLetTheLossOfAnAgentExplainOneRepeatOfAnUnsettledStep(
+            long completionMs, int repeatCount, Outcome expected, int expectedUndecidedCount) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        StepScript step = first.scriptLoadStep()
+                .completeWorkflow(completionMs)
+                .sendEffect(History.REMOTE, "first", 100)
+                .sendEffect(A, "second", 3000);
+        if (repeatCount > 1) {
+            step.sendEffect(B, "third", 6000);
+        }
+        loseFirst(10_000, 1000);
+
         assertVerdictWithSecondTask(expected, expectedUndecidedCount);
     }
 
     /** The lease is 2 s. */
     @ParameterizedTest
-    @CsvSource({"true, INCONCLUSIVE, PASS, 1", "false, BLOCKED, RUNNER_BLOCKED, 0"})
-    void shouldRepeatTheTaskOnlyAfterAPauseThatEndedTheLease(
-            boolean isPaused, ItemResult expectedResult, Outcome expected, int expectedUndecidedCount) {
+    @CsvSource({"true, SETTLED, PASS", "false, BLOCKED, RUNNER_BLOCKED"})
+    void shouldLetOnlyAFreezeOfTheWholeAgentExplainARepeat(
+            boolean isFrozen, ItemResult expectedResult, Outcome expected) {
         startRun(Guarantee.EFFECTIVELY_ONCE);
         first.scriptLoadStep().sendEffect(A, "first", 100).stallAgent(110, 4200).sendEffect(B, "second", 4300);
-        if (isPaused) {
+        if (isFrozen) {
             first.removeEvents(
                     ClockMarker.class,
                     marker -> marker.agentNs() > History.readClockNs(0, 0)
@@ -96,8 +160,8 @@ class MainTaskTest {
         }
 
         assertThat(evaluateFirst()).isEqualTo(expectedResult);
-        assertThat(run.judgeRun().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
-        assertVerdictWithSecondTask(expected, expectedUndecidedCount);
+        assertThat(run.judgeRun().outcome()).isEqualTo(expected);
+        assertVerdictWithSecondTask(expected, 0);
     }
 
     /** The first stall is too short for a pause. The second delays an ack, so the repeat's delivery is retried. */
@@ -142,8 +206,7 @@ class MainTaskTest {
             long servicesEndMs, ItemResult expectedResult, Outcome expected) {
         startRun(Guarantee.EXACTLY_ONCE);
         first.addEvents(2500, 1, new PhaseAbandoned(Phase.HOSTS, "host-4 was not ready"));
-        run.loseTask(
-                FIRST_TASK, record -> History.getTimeMs(record) <= (record.id().agent() == 0 ? servicesEndMs : 2500));
+        loseFirst(servicesEndMs, 2500);
 
         assertThat(evaluateFirst()).isEqualTo(expectedResult);
         assertThat(run.judgeTask(FIRST_TASK).hasEngineFailed()).isEqualTo(expected == Outcome.BLOCKED);
@@ -162,6 +225,12 @@ class MainTaskTest {
     private void startRun(Guarantee guarantee) {
         run = new TaskScript(guarantee).addPassingCell();
         first = run.addMain();
+    }
+
+    private void loseFirst(long firstAgentEndMs, long secondAgentEndMs) {
+        run.loseTask(
+                FIRST_TASK,
+                record -> History.getTimeMs(record) <= (record.id().agent() == 0 ? firstAgentEndMs : secondAgentEndMs));
     }
 
     private ItemResult evaluateFirst() {

@@ -21,13 +21,17 @@ record MemoryEvidence(RunDescription run, Plan plan, Map<StreamId, List<Evidence
     }
 
     static MemoryEvidence distributeRecords(RunDescription run, List<EvidenceRecord> records) {
+        return distributeRecords(run, run.createPlan(), records);
+    }
+
+    static MemoryEvidence distributeRecords(RunDescription run, Plan plan, List<EvidenceRecord> records) {
         Map<StreamId, List<EvidenceRecord>> streams = new HashMap<>();
         run.listStreams().forEach(stream -> streams.put(stream, new ArrayList<>()));
         for (int index = 0; index < records.size(); index++) {
             streams.get(new StreamId(records.get(index).id().agent(), 0, index % run.shardCount()))
                     .add(records.get(index));
         }
-        return new MemoryEvidence(run, streams);
+        return new MemoryEvidence(run, plan, streams);
     }
 
     MemoryEvidence withPlan(Plan newPlan) {

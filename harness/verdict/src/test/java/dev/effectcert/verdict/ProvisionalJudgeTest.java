@@ -58,7 +58,7 @@ class ProvisionalJudgeTest {
 
     @Test
     void shouldFindUnjustifiedRepeatInCellOnlyAfterItsExperiment() {
-        History history = CellScript.createHistory(Guarantee.EFFECTIVELY_ONCE);
+        History history = CellScript.createHistory(Guarantee.EFFECTIVELY_ONCE).addWatermarks();
         CellScript cell = new CellScript(history, 0)
                 .startExperiment(SINGLE)
                 .submitAgain(0)
@@ -85,6 +85,7 @@ class ProvisionalJudgeTest {
 
     private static History createExcusedRepeat() {
         return History.create(Guarantee.EFFECTIVELY_ONCE)
+                .addWatermarks()
                 .scriptLoadStep()
                 .sendEffect(A, "first", 10)
                 .injectFault(Fault.Kind.PAUSE, A, 11, 5000)

@@ -91,6 +91,7 @@ import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
+import dev.effectcert.evidence.event.RunEvent.TaskAborted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -181,6 +182,7 @@ class ReasonTest {
             case REPEATED_EFFECT ->
                 History.create().scriptLoadStep().sendEffect(A, "first", 10).sendEffect(B, "second", 20).history;
             case UNJUSTIFIED_REPEAT -> repeatLoadStep(20);
+            case UNDECIDED_FINDING -> repeatLoadStep(20).addEvents(30, 0, new TaskAborted());
             case SERVER_ASSIGNMENT_UNDECLARED -> history.addEvents(0, 0, new HostCalled(A, StepScript.STORE));
             case SERVER_ASSIGNMENT_NOT_OBSERVED -> PushedStepTest.createFalseDeclaration();
             case UNDETERMINED_REPEAT -> repeatLoadStep(3000).addEvents(2500, 0, new HostStalled(A, 2_000_000_000L));

@@ -10,16 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.WorkIds;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
-import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
-import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
+import dev.effectcert.evidence.event.RunEvent.Watermark;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -84,7 +83,7 @@ class SealedCellTest {
     /** A hold is recorded at its release, and a stopped cell releases none. */
     @ParameterizedTest
     @CsvSource({"true, BLOCKED, PASS", "false, FAIL, FAIL"})
-    void shouldOnlyListARepeatDuringAHoldThatTheStopInterrupted(
+    void shouldLetAHoldThatTheStopInterruptedExplainARepeat(
             boolean hasHold, Outcome expectedAlone, Outcome expectedAfterRepetition) {
         CellScript cell = startSingle(run.addCell());
         if (hasHold) {
@@ -95,7 +94,7 @@ class SealedCellTest {
         assertThat(run.judgeRun().outcome()).isEqualTo(expectedAlone);
         Verdict verdict = run.addPassingCell().judgeRun();
         assertThat(verdict.outcome()).isEqualTo(expectedAfterRepetition);
-        assertThat(verdict.coverage().tasks().undecidedFindings()).hasSize(hasHold ? 1 : 0);
+        assertThat(verdict.coverage().tasks().undecidedFindings()).isEmpty();
     }
 
     @Test
@@ -119,13 +118,18 @@ class SealedCellTest {
         assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expected);
     }
 
-    @Test
-    void shouldListAMissingEffectOfAStoppedCell() {
-        run.addCell().startExperiment(SINGLE).submitAgain(0).endExperiment().addEvents(STOP);
+    /** An outbox has 13 s. */
+    @ParameterizedTest
+    @CsvSource({"1000, PASS", "14000, FAIL"})
+    void shouldCountAMissingEffectOfAStoppedCellOnceAnOutboxWouldHaveSentIt(long ageMs, Outcome expected) {
+        run.addCell()
+                .startExperiment(SINGLE)
+                .submitAgain(0)
+                .endExperiment()
+                .advanceTime(ageMs)
+                .addEvents(STOP);
 
-        assertThat(run.addPassingCell().judgeRun().coverage().tasks().undecidedFindings())
-                .extracting(Finding::reason)
-                .containsExactly(Reason.UNDETERMINED_LOSS);
+        assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expected);
     }
 
     @Test
@@ -233,13 +237,12 @@ class SealedCellTest {
     /** The lease is 2 s. An agent that recorded anything during its stall may have forwarded a renewal too. */
     @ParameterizedTest
     @CsvSource({"4100, false, PASS", "4100, true, RUNNER_BLOCKED", "1900, false, RUNNER_BLOCKED"})
-    void shouldOnlyListARepeatAfterAPauseOfItsAgentThatEndedTheLease(
-            long stallMs, boolean hasRecords, Outcome expected) {
+    void shouldLetAFreezeOfItsAgentExplainARepeatIfItEndedTheLease(long stallMs, boolean hasRecords, Outcome expected) {
         CellScript cell = startSingle(addCellWithoutMarkers());
         for (int part = 0; part < 4; part++) {
             cell.advanceTime(stallMs / 4);
             if (hasRecords) {
-                cell.addAgentEvents(new LatencySample(0, 0, 0, 0));
+                cell.addAgentEvents(new Watermark(0));
             }
         }
         cell.addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(stallMs)))
@@ -265,18 +268,15 @@ class SealedCellTest {
         assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expected);
     }
 
-    /** A pause after the attempt's end leaves it landed, so nothing repeats it. */
     @Test
-    void shouldKeepARepeatAfterAPauseIfItsAttemptCounts() {
+    void shouldNotLetAFreezeExplainARepeatOfACompleteWorkflow() {
         startSingle(addCellWithoutMarkers())
-                .addEvents(new ExperimentEnded())
+                .endExperiment()
                 .advanceTime(4150)
                 .addAgentEvents(new AgentStalled(MILLISECONDS.toNanos(4100)))
-                .sendEffect(B, "second")
-                .completeWorkflow();
+                .sendEffect(B, "second");
 
-        assertThat(run.judgeRun().getResult(Requirement.SINGLE_EFFECT).reason())
-                .isEqualTo(Reason.REPEAT_DURING_LAB_NOISE);
+        assertThat(run.judgeRun().getResult(Requirement.SINGLE_EFFECT).reason()).isEqualTo(Reason.UNJUSTIFIED_REPEAT);
     }
 
     /** The first stall is too short for a pause. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,6 +29,7 @@ final class TaskScript implements EvidenceSource {
     private final History template;
     private final List<History> tasks = new ArrayList<>();
     private final Map<Integer, Predicate<EvidenceRecord>> storedRecordsByLostTask = new HashMap<>();
+    private final Map<Integer, EvidenceSource> replacementsByTask = new HashMap<>();
 
     TaskScript(Guarantee guarantee) {
         template = CellScript.createHistory(guarantee);
@@ -64,6 +66,10 @@ final class TaskScript implements EvidenceSource {
         storedRecordsByLostTask.put(number, isStored);
     }
 
+    void replaceEvidence(int number, EvidenceSource evidence) {
+        replacementsByTask.put(number, evidence);
+    }
+
     JudgedTask judgeTask(int number) {
         return Judge.judgeTask(listTasks().get(number), CellTraits.NONE);
     }
@@ -80,7 +86,8 @@ final class TaskScript implements EvidenceSource {
     public List<EvidenceSource> listTasks() {
         return IntStream.range(0, tasks.size())
                 .mapToObj(number -> {
-                    EvidenceSource evidence = tasks.get(number).toEvidence();
+                    EvidenceSource evidence = Objects.requireNonNullElseGet(
+                            replacementsByTask.get(number), tasks.get(number)::toEvidence);
                     Predicate<EvidenceRecord> isStored = storedRecordsByLostTask.get(number);
                     return isStored == null ? evidence : new FencedEvidence(evidence, isStored);
                 })

@@ -10,6 +10,7 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.protocol.manifest.Guarantee;
@@ -55,7 +56,7 @@ class TruncatedTaskTest {
         } else {
             cell.startExperiment(CellScript.createExperiment(ActionKind.DELAY_MESSAGE))
                     .sendEffect(A, "first")
-                    .applyAction(0)
+                    .applyAction(0, new MessageHoldStarted(A, "renew", true, false))
                     .advanceTime(2500)
                     .sendEffect(B, "second")
                     .advanceTime(1500)

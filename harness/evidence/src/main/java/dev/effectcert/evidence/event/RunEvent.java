@@ -53,6 +53,15 @@ public sealed interface RunEvent extends Event {
     /** Only in bundles of earlier releases: the coordinator had given up {@code agent}, which held only cells. */
     record AgentDropped(int agent) implements RunEvent {}
 
+    /**
+     * Every stall, wait, late ack and exit that began before {@code completeNs} has an earlier record than this one. One that is
+     * still open holds that time back. An agent records this about once a second, also while idle.
+     */
+    record Watermark(long completeNs) implements RunEvent {}
+
+    /** The run was aborted, and the agent seals this task without a full quiet window. */
+    record TaskAborted() implements RunEvent {}
+
     /** The harness itself failed, which makes the run {@code runner_blocked}. */
     record HarnessFailed(String cause) implements RunEvent {}
 

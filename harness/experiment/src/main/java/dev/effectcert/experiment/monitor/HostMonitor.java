@@ -12,6 +12,8 @@ import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Records the liveness and the link traffic of one host, through all of its incarnations. Thread-safe. */
 public final class HostMonitor {
@@ -27,6 +29,12 @@ public final class HostMonitor {
     private final StallDetector stalls;
 
     private volatile Optional<LinkMonitor> linkMonitor = Optional.empty();
+
+    /** The start times of the requests to the host whose delay is recorded at their end. */
+    private final Queue<Long> requestStartsNs = new ConcurrentLinkedQueue<>();
+
+    /** The last time at which the event loop of the host's links was running. */
+    private volatile long lastLinkCheckNs;
 
     public HostMonitor(
             HostLinks links,
@@ -44,7 +52,8 @@ public final class HostMonitor {
         this.stallThreshold = stallThreshold;
         this.serviceDelayThreshold = serviceDelayThreshold;
         stalls = new StallDetector(recorder, stallThreshold);
-        links.schedulePeriodicTask(() -> linkMonitor.ifPresent(LinkMonitor::recordDueWaits), serviceDelayThreshold);
+        lastLinkCheckNs = recorder.getTimeNs();
+        links.schedulePeriodicTask(this::checkLinks, serviceDelayThreshold);
     }
 
     /** Attributes the connections that are opened from now on to {@code sender}, which is about to start. */
@@ -91,10 +100,28 @@ public final class HostMonitor {
         linkMonitor.ifPresent(LinkMonitor::recordOpenWaits);
     }
 
+    /** Holds {@link #findCompleteNs} back until the result is run. */
+    public Runnable startRequest() {
+        Long startNs = recorder.getTimeNs();
+        requestStartsNs.add(startNs);
+        return () -> requestStartsNs.remove(startNs);
+    }
+
+    /** Returns a time before which no silence of the host, request to it or stall of its links is still open. */
+    public long findCompleteNs() {
+        return requestStartsNs.stream().reduce(Math.min(stalls.findCompleteNs(), lastLinkCheckNs), Math::min);
+    }
+
     /** Called when an incarnation has exited. */
     public void stopMonitoring() {
         stalls.stopDetection();
         linkMonitor.ifPresent(LinkMonitor::stopMonitoring);
+    }
+
+    private void checkLinks() {
+        long nowNs = recorder.getTimeNs();
+        linkMonitor.ifPresent(LinkMonitor::recordDueWaits);
+        lastLinkCheckNs = nowNs;
     }
 
     private void checkHealth(Incarnation incarnation, Sender sender, HealthCheckSchedule schedule) {

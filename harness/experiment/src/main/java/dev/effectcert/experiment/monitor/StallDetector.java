@@ -35,6 +35,11 @@ final class StallDetector {
         return Duration.ofNanos(recorder.getTimeNs() - intervalStartNs);
     }
 
+    /** Returns a time before which every stall is on record. */
+    synchronized long findCompleteNs() {
+        return readySender == null ? recorder.getTimeNs() : intervalStartNs;
+    }
+
     synchronized void recordCurrentStall() {
         long durationNs = recorder.getTimeNs() - intervalStartNs;
         if (readySender != null && durationNs > thresholdNs) {

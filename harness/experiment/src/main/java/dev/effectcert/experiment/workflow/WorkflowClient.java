@@ -79,6 +79,7 @@ final class WorkflowClient {
         PlannedWorkflow workflow = state.workflow;
         long startNs = System.nanoTime();
         WorkflowStatus status;
+        Runnable requestEnd = host.get().getMonitor().startRequest();
         try {
             status = statusTimer.measureRequest(
                     host.get().getSender(),
@@ -87,6 +88,8 @@ final class WorkflowClient {
                             .getStatus(WorkflowFactory.formatWorkflowId(workflow.index()), workflow.stepCount()));
         } catch (HostCallException e) {
             return noteFailure(state, host.get(), e);
+        } finally {
+            requestEnd.run();
         }
         noteResponse(host.get(), CallListener.Call.STATUS, state, startNs);
         if (!status.completed()) {

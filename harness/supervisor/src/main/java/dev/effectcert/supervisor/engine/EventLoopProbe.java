@@ -21,15 +21,20 @@ public final class EventLoopProbe {
         long startNs = recorder.getTimeNs();
         while (true) {
             Waits.sleepFor(threshold.dividedBy(PROBES_PER_THRESHOLD));
-            eventLoops.stream()
-                    .map(eventLoop -> eventLoop.submit(() -> true))
-                    .toList()
-                    .forEach(Waits::awaitResult);
+            awaitEventLoops(eventLoops);
             long durationNs = recorder.getTimeNs() - startNs;
             if (durationNs > threshold.toNanos()) {
                 recorder.recordEvent(new AgentStalled(durationNs));
             }
             startNs += durationNs;
         }
+    }
+
+    /** Blocks until each of {@code eventLoops} has run a new task. */
+    public static void awaitEventLoops(List<? extends ExecutorService> eventLoops) {
+        eventLoops.stream()
+                .map(eventLoop -> eventLoop.submit(() -> true))
+                .toList()
+                .forEach(Waits::awaitResult);
     }
 }

@@ -4,16 +4,18 @@ import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.FindingListener;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
+import dev.effectcert.verdict.history.Completeness;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.history.StepRecords;
 import dev.effectcert.verdict.result.HarnessStalls;
+import dev.effectcert.verdict.result.RetainedFinding;
 import dev.effectcert.verdict.text.Messages;
+import dev.effectcert.verdict.timeline.AgentActivity;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the steps of one cell, with the checkers of the main deployment. The controls, the races and the completeness
@@ -38,20 +41,23 @@ public final class CellChecker {
     private final EffectCounter effects;
 
     private final RecoveryTallies tallies;
+    private final Finality finality;
     private final MissingEffectClassifier missingEffects;
     private final Map<Requirement, Checker> checkers = new EnumMap<>(Requirement.class);
 
     /** These assume that nothing else has disturbed an owner at its gate, which another experiment may have. */
     private final Map<Requirement, Checker> scenarioCheckers = new EnumMap<>(Requirement.class);
 
-    public CellChecker(CellEvidence cell) {
+    public CellChecker(CellEvidence cell, AgentActivity activity) {
         this.cell = cell;
         history = RunHistory.scanEvidence(cell, cell.getPlan());
         effects = new EffectCounter(history);
 
         tallies = new RecoveryTallies(history);
         List<Finding> quietViolations = listQuietViolations(history);
-        missingEffects = new MissingEffectClassifier(history, quietViolations.isEmpty());
+        finality =
+                new Finality(history, Completeness.createForCell(history, cell.getAgent(), activity), quietViolations);
+        missingEffects = new MissingEffectClassifier(history, finality::isDrained);
         checkers.put(
                 Requirement.DELIVERY_WORKS,
                 new CompositeChecker(
@@ -87,7 +93,7 @@ public final class CellChecker {
     }
 
     /** Passes every finding to {@code listener}, with the cell's own indexes. */
-    public void runCheckers(IntPredicate isScenarioStep, FindingListener listener) {
+    public void runCheckers(IntPredicate isScenarioStep, Consumer<RetainedFinding> listener) {
         int stepCount = history.plan().getStepCount();
         List<StepRecords> steps = new ArrayList<>();
         new StepReader(cell, history, IntStream.range(0, stepCount), Integer.MAX_VALUE)
@@ -101,16 +107,16 @@ public final class CellChecker {
                 continue;
             }
             Optional<Finding> repeat = repeats.classifyStep(step);
-            repeat.ifPresent(createConsumer(Requirement.SINGLE_EFFECT, listener));
-            checkers.forEach(
-                    (requirement, checker) -> checker.checkStep(step, repeat, createConsumer(requirement, listener)));
+            repeat.ifPresent(createConsumer(Requirement.SINGLE_EFFECT, step, listener));
+            checkers.forEach((requirement, checker) ->
+                    checker.checkStep(step, repeat, createConsumer(requirement, step, listener)));
             if (isScenarioStep.test(step.getStep())) {
                 tallies.addStep(step);
                 scenarioCheckers.forEach((requirement, checker) ->
-                        checker.checkStep(step, repeat, createConsumer(requirement, listener)));
+                        checker.checkStep(step, repeat, createConsumer(requirement, step, listener)));
             }
         }
-        checkers.forEach((requirement, checker) -> checker.checkRun(createConsumer(requirement, listener)));
+        checkers.forEach((requirement, checker) -> checker.checkRun(createConsumer(requirement, null, listener)));
     }
 
     public boolean hasLongStall() {
@@ -125,10 +131,14 @@ public final class CellChecker {
         return CheckerSuite.countAbandonedSteps(history);
     }
 
-    private static Consumer<Finding> createConsumer(Requirement requirement, FindingListener listener) {
+    private Consumer<Finding> createConsumer(
+            Requirement requirement, @Nullable StepRecords step, Consumer<RetainedFinding> listener) {
         return finding -> {
             if (!RUN_WIDE_REASONS.contains(finding.reason())) {
-                listener.acceptFinding(requirement, finding);
+                listener.accept(
+                        step == null
+                                ? finality.classifyFinding(requirement, finding)
+                                : finality.classifyFinding(requirement, finding, step));
             }
         };
     }

@@ -14,6 +14,7 @@ import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.classifier.MissingEffectClassifier;
 import dev.effectcert.verdict.classifier.RepeatClassifier;
+import dev.effectcert.verdict.history.Completeness;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
 import dev.effectcert.verdict.history.StepRecords;
@@ -34,12 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs every requirement's checker, and keeps the tallies that they share. The judging thread owns it. */
 public final class CheckerSuite {
-    /** Gets each finding about a step, before incomplete evidence voids it. */
-    @FunctionalInterface
-    public interface StepListener {
-        void acceptFinding(StepRecords step, Requirement requirement, Finding finding);
-    }
-
     /** The rows that need no tally of a cell. */
     private static final Set<Requirement> LOCAL_REQUIREMENTS = Set.of(
             Requirement.RACE_CONTROL,
@@ -61,6 +56,7 @@ public final class CheckerSuite {
     private final FaultCounter faults;
     private final RaceProvenChecker races;
     private final List<Finding> quietViolations;
+    private final Finality finality;
     private final MissingEffectClassifier missingEffects;
     private Verdict.@Nullable DetectionPower detectionPower;
     private JudgedCells cells = JudgedCells.NONE;
@@ -78,11 +74,12 @@ public final class CheckerSuite {
         quietViolations = history.run().hasMainDeployment()
                 ? new QuietWindow(history, /* isCell= */ false).listViolations()
                 : List.of();
-        missingEffects = new MissingEffectClassifier(history, quietViolations.isEmpty());
+        finality = new Finality(history, Completeness.createForTask(history), quietViolations);
+        missingEffects = new MissingEffectClassifier(history, finality::isDrained);
     }
 
     /** Reads the steps from {@code source} in batches of about {@code batchRecordLimit} records, and fills the rows that need no other task. */
-    public void checkTask(EvidenceSource source, int batchRecordLimit, StepListener listener) {
+    public void checkTask(EvidenceSource source, int batchRecordLimit) {
         BitSet harnessSteps = history.steps().selectNontrivialSteps();
         BitSet engineSteps = harnessSteps.get(0, plan.getStepCount());
         harnessSteps.andNot(engineSteps);
@@ -112,7 +109,7 @@ public final class CheckerSuite {
         reader.readSteps(
                 engineSteps.cardinality(),
                 step -> new ClassifiedStep(step, repeats.classifyStep(step)),
-                step -> checkStep(step.records(), step.repeat(), listener));
+                step -> checkStep(step.records(), step.repeat()));
         finishRows(LOCAL_REQUIREMENTS::contains);
     }
 
@@ -127,7 +124,9 @@ public final class CheckerSuite {
     private void finishRows(Predicate<Requirement> isSelected) {
         mainCheckers.forEach((requirement, checker) -> {
             if (isSelected.test(requirement)) {
-                results.finishRow(requirement, checker::checkRun);
+                results.runCheck(
+                        requirement, finding -> finality.classifyFinding(requirement, finding), checker::checkRun);
+                results.finishRow(requirement);
             }
         });
     }
@@ -163,17 +162,15 @@ public final class CheckerSuite {
         return checkers;
     }
 
-    private void checkStep(StepRecords step, Optional<Finding> repeat, StepListener listener) {
+    private void checkStep(StepRecords step, Optional<Finding> repeat) {
         effects.addStep(step);
         tallies.addStep(step);
         missingEffects.addStep(step);
 
         mainCheckers.forEach((requirement, checker) -> results.runCheck(
                 requirement,
-                findings -> checker.checkStep(
-                        step,
-                        repeat,
-                        findings.andThen(finding -> listener.acceptFinding(step, requirement, finding)))));
+                finding -> finality.classifyFinding(requirement, finding, step),
+                findings -> checker.checkStep(step, repeat, findings)));
     }
 
     public Verdict.Counts createCounts() {

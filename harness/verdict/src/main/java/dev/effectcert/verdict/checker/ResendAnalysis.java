@@ -70,7 +70,7 @@ final class ResendAnalysis {
     }
 
     /** Finds a process that kept resending a delivery although it was responsive and its acks were prompt. */
-    private Optional<Finding> findEndlessResends() {
+    Optional<Finding> findEndlessResends() {
         Map<Delivery, List<Recorded<Attempt>>> deliveries = new LinkedHashMap<>();
         for (Recorded<Attempt> attempt : step.getAttempts()) {
             deliveries

@@ -26,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class MissingEffectClassifier {
     private final RunHistory history;
     private final EngineTimeouts timeouts;
-    private final Reason provenReason;
+    private final IntPredicate isDrained;
     private final BitSet abandonedSteps = new BitSet();
     private final BitSet requiredSteps = new BitSet();
     private final Map<Integer, StepRecords> recordsByStep = new HashMap<>();
@@ -50,13 +51,13 @@ public final class MissingEffectClassifier {
     /**
      * Creates the classifier.
      *
-     * @param isDrained whether the run ended with a full quiet window. An engine may report completion before it empties
+     * @param isDrained whether an outbox would have sent the effect of a step. An engine may report completion before it empties
      *     its outbox, so only then is an effect proven lost
      */
-    public MissingEffectClassifier(RunHistory history, boolean isDrained) {
+    public MissingEffectClassifier(RunHistory history, IntPredicate isDrained) {
         this.history = history;
         timeouts = EngineTimeouts.fromPlan(history.plan());
-        provenReason = isDrained ? Reason.LOST_EFFECT : Reason.UNDETERMINED_LOSS;
+        this.isDrained = isDrained;
         int stepCount = history.plan().getStepCount();
 
         history.log().listEvents(WorkflowCompleted.class).stream()
@@ -94,7 +95,7 @@ public final class MissingEffectClassifier {
         }
         List<RecordId> records = List.of(submission.id(), completion.id());
         Optional<Finding> violation = Optional.of(Finding.createForStep(
-                provenReason,
+                getProvenReason(step),
                 step,
                 "has no effect, but workflow " + workflow.index() + " was reported complete",
                 records));
@@ -209,8 +210,12 @@ public final class MissingEffectClassifier {
                                 predicate + ", but it has too many records to try every loss",
                                 records);
                     case Matcher.Counterexample<Match> _ ->
-                        Finding.createForStep(provenReason, step.getStep(), predicate, records);
+                        Finding.createForStep(getProvenReason(step.getStep()), step.getStep(), predicate, records);
                 });
+    }
+
+    private Reason getProvenReason(int step) {
+        return isDrained.test(step) ? Reason.LOST_EFFECT : Reason.UNDETERMINED_LOSS;
     }
 
     private StepRecords getRecords(int step) {

@@ -53,23 +53,18 @@ record CellSelection(List<JudgedCell> counted, List<JudgedCell> discarded) {
 
     Stream<JudgedCell.RankedFinding> streamCountedFindings() {
         return Stream.concat(
-                counted.stream().flatMap(cell -> cell.getFindings().stream()), streamDiscarded(Retention.COUNTED));
+                counted.stream().flatMap(cell -> cell.getFindings().stream()),
+                discarded.stream()
+                        .flatMap(cell -> cell.getFindings().stream())
+                        .filter(ranked -> ranked.retention() == Retention.COUNTED));
     }
 
     JudgedCells.Discarded describeDiscarded() {
         return new JudgedCells.Discarded(
                 discarded.size(),
-                Stream.concat(
-                                streamDiscarded(Retention.UNDECIDED).map(JudgedCell.RankedFinding::finding),
-                                Stream.concat(counted.stream(), discarded.stream())
-                                        .flatMap(cell -> cell.getUndecidedRepeats().stream()))
+                Stream.concat(discarded.stream(), counted.stream())
+                        .flatMap(cell -> cell.getUndecidedFindings().stream())
                         .toList(),
                 discarded.stream().flatMap(cell -> cell.findStop().stream()).toList());
-    }
-
-    private Stream<JudgedCell.RankedFinding> streamDiscarded(Retention retention) {
-        return discarded.stream()
-                .flatMap(cell -> cell.getFindings().stream())
-                .filter(ranked -> ranked.retention() == retention);
     }
 }

@@ -18,10 +18,10 @@ import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
-import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.checker.CellChecker;
 import dev.effectcert.verdict.checker.JudgedCells;
 import dev.effectcert.verdict.result.ResultTable;
+import dev.effectcert.verdict.result.RetainedFinding;
 import dev.effectcert.verdict.result.Retention;
 import dev.effectcert.verdict.text.Messages;
 import dev.effectcert.verdict.timeline.AgentActivity;
@@ -68,7 +68,7 @@ public final class JudgedCell {
     private final Map<RecordId, RecordId> senderStartsByAttempt = new HashMap<>();
     private final NavigableSet<RecordId> deploymentResets = new TreeSet<>();
     private final List<RankedFinding> findings = new ArrayList<>();
-    private final List<Finding> undecidedRepeats = new ArrayList<>();
+    private final List<Finding> undecidedFindings = new ArrayList<>();
     private final CellChecker checker;
     private final Map<Experiment, Scenario> scenarios;
 
@@ -96,7 +96,7 @@ public final class JudgedCell {
                 default -> {}
             }
         }
-        checker = new CellChecker(cell);
+        checker = new CellChecker(cell, activity);
         checker.runCheckers(this::isScenarioStep, this::addFinding);
     }
 
@@ -155,9 +155,8 @@ public final class JudgedCell {
                 .toList();
     }
 
-    /** The verdict only lists these, since the harness ended their leases, or may have without a record. */
-    List<Finding> getUndecidedRepeats() {
-        return undecidedRepeats;
+    List<Finding> getUndecidedFindings() {
+        return undecidedFindings;
     }
 
     List<RankedFinding> getFindings() {
@@ -188,46 +187,13 @@ public final class JudgedCell {
                 cell.getPlan().getWorkflowOfStep(step).index()));
     }
 
-    private void addFinding(Requirement requirement, Finding finding) {
-        Integer step = finding.step();
-        RankedFinding ranked = rankFinding(requirement, finding, classifyFinding(finding));
-        if (step != null && isUndecidedRepeat(finding.reason(), step)) {
-            undecidedRepeats.add(ranked.finding());
+    private void addFinding(RetainedFinding retained) {
+        RankedFinding ranked = rankFinding(retained.requirement(), retained.finding(), retained.retention());
+        if (retained.retention() == Retention.UNDECIDED) {
+            undecidedFindings.add(ranked.finding());
         } else {
             findings.add(ranked);
         }
-    }
-
-    private boolean isUndecidedRepeat(Reason reason, int step) {
-        return (Retention.isExcusableRepeat(reason) && InterruptedRepeats.mayLackLossRecord(cell, step))
-                || (reason == Reason.REPEAT_DURING_LAB_NOISE
-                        && new PausedRepeats(cell, listAttemptsWithoutSiblings(step), activity)
-                                .followsPause(step, findDeclarationNs(step)));
-    }
-
-    private List<ExperimentAttempt> listAttemptsWithoutSiblings(int step) {
-        return findDeclarer(findDeclaration(step)).map(List::of).orElse(attempts);
-    }
-
-    private Retention classifyFinding(Finding finding) {
-        if (!isLost() && finding.reason().getStatus() == Status.UNMET) {
-            return Retention.COUNTED;
-        }
-        return Retention.classifyFinding(finding, () -> {
-            int step = Objects.requireNonNull(finding.step());
-            return !isLost()
-                    || new LossRecordValidator(cell, getAttempts(), activity)
-                            .areComplete(step, findDeclarationNs(step));
-        });
-    }
-
-    private long findDeclarationNs(int step) {
-        RecordId declaration = findDeclaration(step);
-        return cell.getRecords().stream()
-                .filter(record -> record.id().equals(declaration))
-                .findFirst()
-                .orElseThrow()
-                .timeNs();
     }
 
     /**

@@ -107,7 +107,7 @@ public final class WorkflowFindings {
         RunHistory history = RunHistory.scanEvidence(cell, cell.getPlan());
         RepeatClassifier repeats = new RepeatClassifier(history);
         // The cell need not have had its quiet window, so a missing effect may still come.
-        MissingEffectClassifier missingEffects = new MissingEffectClassifier(history, /* isDrained= */ false);
+        MissingEffectClassifier missingEffects = new MissingEffectClassifier(history, /* isDrained= */ _ -> false);
         BitSet ownSteps = new BitSet();
         workflows.stream().flatMapToInt(RunHistory::streamSteps).forEach(ownSteps::set);
         BitSet readSteps = (BitSet) ownSteps.clone();

@@ -238,7 +238,7 @@ public final class ProcessFactReader {
         }
     }
 
-    private static Kind classifyHold(MessageHeld hold, Set<String> claimShapes) {
+    static Kind classifyHold(MessageHeld hold, Set<String> claimShapes) {
         if (hold.idleTraffic() && hold.fromHost()) {
             return Kind.POLL_HOLD;
         }

@@ -105,7 +105,12 @@ public final class ProcessFacts {
         } else if (affectsServices(fact)) {
             serviceOutages.add(fact);
         } else {
-            byAgent.computeIfAbsent(fact.agent(), _ -> new ArrayList<>()).add(fact);
+            addAgentFact(fact);
         }
+    }
+
+    /** Adds a fact that affects the hosts of its agent, and no others. */
+    void addAgentFact(Fact fact) {
+        byAgent.computeIfAbsent(fact.agent(), _ -> new ArrayList<>()).add(fact);
     }
 }

@@ -19,17 +19,27 @@ public record Disturbances(RunHistory history) {
      */
     public Stream<Fact> streamFacts(Sender sender, int agent, int step, TimeRange window) {
         PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step);
+        Stream<Fact> workflowFacts = Stream.concat(
+                history.storeErrorFacts().streamErrors(sender, workflow.index(), window),
+                history.callFacts().listInterruptedCalls(sender, workflow).stream());
+        return Stream.concat(streamHostFacts(sender, agent, window), selectFacts(workflowFacts, agent, window));
+    }
+
+    /** Streams those of {@link #streamFacts} that concern every step. */
+    public Stream<Fact> streamHostFacts(Sender sender, int agent, TimeRange window) {
         Stream.Builder<Fact> facts = Stream.builder();
         history.processFacts().forEachOfHost(sender.host(), agent, facts);
         history.processFacts().streamClockSkews().forEach(facts);
         history.linkFacts().forEachOfSender(sender, window, facts);
         history.storeErrorFacts().streamHostFacts(sender).forEach(facts);
-        history.storeErrorFacts().streamErrors(sender, workflow.index(), window).forEach(facts);
         history.connectionFacts()
                 .streamDoubts(sender, window, TimeRange.INFINITY_NS)
                 .forEach(facts);
-        history.callFacts().listInterruptedCalls(sender, workflow).forEach(facts);
-        return facts.build()
+        return selectFacts(facts.build(), agent, window);
+    }
+
+    private Stream<Fact> selectFacts(Stream<Fact> facts, int agent, TimeRange window) {
+        return facts
                 // It has no end, and the fault that caused it is in the list.
                 .filter(fact -> fact.kind() != Kind.STALE_POOL)
                 .filter(fact -> history.clocks()

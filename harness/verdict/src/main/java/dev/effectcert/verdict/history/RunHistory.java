@@ -7,6 +7,7 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.facts.AgentFactReader;
 import dev.effectcert.verdict.facts.CallFacts;
 import dev.effectcert.verdict.facts.ClaimBounds;
 import dev.effectcert.verdict.facts.ClaimRequests;
@@ -63,6 +64,9 @@ public record RunHistory(
                 ClaimRequests.findShapes(log.listEvents(ClaimRaced.class).stream()
                         .map(Recorded::event)
                         .toList()));
+        Incarnations incarnations = new Incarnations(run, plan, log);
+        AgentFactReader agentFacts = new AgentFactReader(plan.getManifest(), log, streams, incarnations, processFacts);
+        IntStream.range(0, run.agentCount()).forEach(agentFacts::addFacts);
         LinkFacts linkFacts = new LinkFacts(plan, log, processFacts);
         return new RunHistory(
                 run,
@@ -73,7 +77,7 @@ public record RunHistory(
                 claimBounds,
                 log,
                 clocks,
-                new Incarnations(run, plan, log),
+                incarnations,
                 processFacts,
                 linkFacts,
                 new StoreErrorFacts(plan, log),

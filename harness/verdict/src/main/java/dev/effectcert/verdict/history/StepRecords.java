@@ -123,6 +123,19 @@ public final class StepRecords {
                 table);
     }
 
+    /** Returns a copy that has only the attempts that satisfy {@code condition}. */
+    public StepRecords selectAttempts(Predicate<Recorded<Attempt>> condition, StepTable table) {
+        return new StepRecords(
+                step,
+                records.stream()
+                        .filter(record -> !(record.event() instanceof Attempt attempt)
+                                || condition.test(new Recorded<>(record.id(), record.timeNs(), attempt)))
+                        .toList(),
+                dependencyAttempts,
+                dependentStarts,
+                table);
+    }
+
     private static List<Execution> groupExecutions(
             List<Recorded<Attempt>> attempts, Map<String, Recorded<GateEntered>> entries) {
         Map<ExecutionKey, List<Recorded<Attempt>>> groups = new LinkedHashMap<>();

@@ -14,25 +14,30 @@ import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.plan.PlannedWorkflow;
+import dev.effectcert.verdict.facts.AgentFactReader;
 import dev.effectcert.verdict.facts.ClaimBounds;
 import dev.effectcert.verdict.facts.RefusalPeriods;
 import dev.effectcert.verdict.facts.ServingMembers;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the first pass keeps of some streams, apart from their steps. The thread that reads them owns it. */
-public final class StreamSummary {
+public final class StreamSummary implements AgentFactReader.AgentRecords {
     private static final int MAX_INVALID_REQUESTS = 5;
     private static final long SECOND_NS = 1_000_000_000;
     private static final long TICK_NS = 50_000_000;
+    private static final long RECORD_TICK_NS = 10_000_000;
 
     private final List<String> defects = new ArrayList<>();
     private final List<EvidenceRecord> runRecords = new ArrayList<>();
@@ -41,6 +46,8 @@ public final class StreamSummary {
     private final BitSets slowAckSecondsByHost = new BitSets();
     private final RefusalPeriods refusalPeriods = new RefusalPeriods();
     private final BitSets attemptTicksByHost = new BitSets();
+    private final BitSets recordTicksByAgent = new BitSets();
+    private final @Nullable EvidenceRecord[] lastRecordsByAgent;
     private final TreeMap<RecordId, InvalidRequest> firstInvalidRequests = new TreeMap<>();
     private final long[] lastRequestNsByAgent;
     private final long[] lastClosingAttemptNsByAgent;
@@ -52,6 +59,7 @@ public final class StreamSummary {
         this.closingSteps = closingSteps;
         lastClosingAttemptNsByAgent = new long[agentCount];
         lastRequestNsByAgent = new long[agentCount];
+        lastRecordsByAgent = new EvidenceRecord[agentCount];
     }
 
     /** Reads all streams in parallel, and adds their records to {@code steps}, {@code sample} and {@code claimBounds}. */
@@ -86,6 +94,8 @@ public final class StreamSummary {
         int agent = record.id().agent();
         int sequence = Math.toIntExact(record.id().sequence());
         sequencesByAgent.getBits(agent).set(sequence);
+        recordTicksByAgent.getBits(agent).set((int) (record.timeNs() / RECORD_TICK_NS));
+        addLastRecord(record);
         int step = record.getStep();
         if (step >= 0) {
             steps.addEvent(step, record.event());
@@ -124,6 +134,13 @@ public final class StreamSummary {
         }
     }
 
+    private void addLastRecord(EvidenceRecord record) {
+        EvidenceRecord last = lastRecordsByAgent[record.id().agent()];
+        if (last == null || last.id().sequence() < record.id().sequence()) {
+            lastRecordsByAgent[record.id().agent()] = record;
+        }
+    }
+
     private void addRequestTime(int agent, long timeNs) {
         lastRequestNsByAgent[agent] = Math.max(lastRequestNsByAgent[agent], timeNs);
     }
@@ -143,8 +160,10 @@ public final class StreamSummary {
         slowAckSecondsByHost.addAll(other.slowAckSecondsByHost);
         refusalPeriods.addAll(other.refusalPeriods);
         attemptTicksByHost.addAll(other.attemptTicksByHost);
+        recordTicksByAgent.addAll(other.recordTicksByAgent);
         other.firstInvalidRequests.forEach(this::addInvalidRequest);
         for (int agent = 0; agent < lastRequestNsByAgent.length; agent++) {
+            other.findLastRecord(agent).ifPresent(this::addLastRecord);
             addRequestTime(agent, other.lastRequestNsByAgent[agent]);
             lastClosingAttemptNsByAgent[agent] =
                     Math.max(lastClosingAttemptNsByAgent[agent], other.lastClosingAttemptNsByAgent[agent]);
@@ -164,7 +183,32 @@ public final class StreamSummary {
         return defects.stream().sorted().toList();
     }
 
-    /** Returns whether a stream was fenced before its writer had closed it. */
+    @Override
+    public Optional<EvidenceRecord> findLastRecord(int agent) {
+        return Optional.ofNullable(lastRecordsByAgent[agent]);
+    }
+
+    @Override
+    public List<TimeRange> listPeriodsWithoutRecords(int agent, TimeRange period) {
+        return period.subtractRanges(listRanges(recordTicksByAgent.getBits(agent), RECORD_TICK_NS));
+    }
+
+    /** Lists periods that contain every attempt of {@code hosts}, which are on one agent. */
+    public List<TimeRange> listAttemptPeriods(Collection<Integer> hosts) {
+        BitSet ticks = new BitSet();
+        hosts.forEach(host -> attemptTicksByHost.streamBits(host).forEach(ticks::set));
+        return listRanges(ticks, TICK_NS);
+    }
+
+    private static List<TimeRange> listRanges(BitSet ticks, long tickNs) {
+        List<TimeRange> ranges = new ArrayList<>();
+        for (int start = ticks.nextSetBit(0); start >= 0; start = ticks.nextSetBit(ticks.nextClearBit(start))) {
+            ranges.add(new TimeRange(start * tickNs, ticks.nextClearBit(start) * tickNs));
+        }
+        return ranges;
+    }
+
+    @Override
     public boolean hasUnclosedStream() {
         return defects.stream().anyMatch(EvidenceSource::isUnclosed);
     }

@@ -56,6 +56,10 @@ public record Loss(Type type, Sender executor, long timeNs, long nextClaimNs, Fa
 
     /** Causes with a common record are one event, as are the connections that one hold ended. */
     boolean isUsedUpBy(Loss earlier) {
+        // Nobody claims a step through a frozen agent, so even a long freeze ends only one execution.
+        if (cause.kind() == Fact.Kind.AGENT_FREEZE && cause.records().equals(earlier.cause.records())) {
+            return true;
+        }
         return type.isSingleUse()
                 && earlier.type.isSingleUse()
                 // An outage or a stall ages the lease of every host, and each of those can end once.

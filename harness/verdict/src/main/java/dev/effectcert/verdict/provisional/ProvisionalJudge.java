@@ -6,8 +6,9 @@ import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.Event;
-import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.history.Completeness;
+import dev.effectcert.verdict.timeline.AgentActivity;
 import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Follows the records of a running run, and finds a violation long before the seal. The result is for display and for
- * ending a run early: the verdict never depends on it. Thread-safe.
+ * Follows the records of a running run, and finds a violation long before the seal. It reports only what is final, so the
+ * verdict has that violation too, however the task ends. Thread-safe.
  */
 public final class ProvisionalJudge {
     private final DeploymentWatcher mainDeployment = new DeploymentWatcher();
@@ -63,13 +64,13 @@ public final class ProvisionalJudge {
         }
         agent.sequences().set(sequence);
         if (record.event() instanceof Attempt attempt) {
-            mainDeployment.addAttempt(attempt);
+            mainDeployment.addAttempt(record, attempt);
         } else if (record.event() instanceof InCell(int number, Event event)) {
             WatchedCell cell = cells.computeIfAbsent(
                     number, _ -> new WatchedCell(record.id().agent(), new DeploymentWatcher(), new ArrayList<>()));
             cell.envelopes().add(record);
             if (event instanceof Attempt attempt) {
-                cell.watcher().addAttempt(attempt);
+                cell.watcher().addAttempt(record, attempt);
             }
         } else if (CellEvidence.concernsEveryCell(record.event())) {
             agent.records().add(record);
@@ -83,7 +84,7 @@ public final class ProvisionalJudge {
                 .flatMap(cell -> findViolation(evidence, cell).stream())
                 .findFirst()
                 .or(() -> mainDeployment.isJudgmentDue()
-                        ? mainDeployment.findViolation(evidence, traitsOfOtherTasks.get(), this::hasPredecessors)
+                        ? mainDeployment.findViolation(evidence, traitsOfOtherTasks.get(), Completeness::createForTask)
                         : Optional.empty());
     }
 
@@ -92,17 +93,18 @@ public final class ProvisionalJudge {
                         cell.envelopes().stream(), getAgent(cell.agent()).records().stream())
                 .sorted(Comparator.comparing(EvidenceRecord::id))
                 .toList();
+        AgentActivity activity = new AgentActivity(
+                getAgent(cell.agent()).sequences().nextClearBit(0), /* isIntact= */ false, /* isLost= */ false);
         return CellEvidence.groupCells(evidence, records).stream()
                 // The view ends early if a declaration has not arrived yet.
                 .filter(view -> view.getRecords().size() == records.size())
                 .findFirst()
                 .flatMap(view -> cell.watcher()
-                        .findViolation(view, CellTraits.NONE, this::hasPredecessors)
+                        .findViolation(
+                                view,
+                                CellTraits.NONE,
+                                history -> Completeness.createForCell(history, cell.agent(), activity))
                         .map(finding -> finding.withCell(view.getCell(), null)));
-    }
-
-    private boolean hasPredecessors(RecordId record) {
-        return getAgent(record.agent()).sequences().nextClearBit(0) > record.sequence();
     }
 
     private WatchedAgent getAgent(int agent) {

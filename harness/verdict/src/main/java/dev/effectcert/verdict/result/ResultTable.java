@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ public final class ResultTable {
 
     private final Map<Requirement, FindingCollector> rows = new EnumMap<>(Requirement.class);
     private final Set<Requirement> finishedRows = EnumSet.noneOf(Requirement.class);
+    private final LastingFindings lastingFindings = new LastingFindings();
     private final FindingListener listener;
     private final Map<Requirement, Reason> inapplicableReasons = new EnumMap<>(Requirement.class);
     private final @Nullable Integer task;
@@ -135,6 +137,11 @@ public final class ResultTable {
     public void adoptOmissionCauses(ResultTable other) {
         exceededLimit = exceededLimit.or(() -> other.exceededLimit);
         skippedWork = skippedWork.or(() -> other.skippedWork);
+    }
+
+    /** Returns those that {@link #runCheck} has classified. */
+    public LastingFindings getLastingFindings() {
+        return lastingFindings;
     }
 
     public boolean hasSkippedWork() {
@@ -207,22 +214,43 @@ public final class ResultTable {
                 record.id());
     }
 
-    /** Gives {@code check} a consumer for the findings of {@code requirement}, unless that is inapplicable. */
+    /** As the other overload, for findings that count only together with this task. */
     public void runCheck(Requirement requirement, Consumer<Consumer<Finding>> check) {
+        runCheck(requirement, finding -> new RetainedFinding(requirement, finding, Retention.DISCARDED), check);
+    }
+
+    /** Gives {@code check} a consumer for the findings of {@code requirement}, unless that is inapplicable. */
+    public void runCheck(
+            Requirement requirement, Function<Finding, RetainedFinding> classifier, Consumer<Consumer<Finding>> check) {
         if (rows.containsKey(requirement)) {
             try {
-                check.accept(finding -> resolveFinding(requirement, addTask(finding))
-                        .ifPresent(resolved -> addResolvedFinding(requirement, resolved)));
+                check.accept(finding -> addFinding(classifier.apply(finding)));
             } catch (RuntimeException e) {
                 addOnce(requirement, describeFailure(e.toString()));
             }
         }
     }
 
-    /** Runs the last check of {@code requirement}. The first row to finish must be {@code evidence-complete}. */
+    private void addFinding(RetainedFinding retained) {
+        Requirement requirement = retained.requirement();
+        Finding finding = addTask(retained.finding());
+        Retention retention = retained.retention();
+        Optional<Finding> resolved = resolveFinding(requirement, finding, retention);
+        resolved.ifPresent(counted -> addResolvedFinding(requirement, counted));
+        if (resolved.isPresent() || retention == Retention.UNDECIDED) {
+            lastingFindings.addFinding(new RetainedFinding(requirement, finding, retention));
+        }
+    }
+
+    /** Notes that the last check of {@code requirement} has run. The first row to finish must be {@code evidence-complete}. */
+    public void finishRow(Requirement requirement) {
+        finishedRows.add(requirement);
+    }
+
+    /** Runs the last check of {@code requirement}. */
     public void finishRow(Requirement requirement, Consumer<Consumer<Finding>> check) {
         runCheck(requirement, check);
-        finishedRows.add(requirement);
+        finishRow(requirement);
     }
 
     /** Blocks every row that has not finished. */
@@ -300,20 +328,29 @@ public final class ResultTable {
                 && getRow(Requirement.EVIDENCE_COMPLETE).getReason().getStatus() == Status.RUNNER_BLOCKED;
     }
 
-    private boolean isIrrefutable(Finding finding) {
-        return PROVEN_BY_PRESENCE.contains(finding.reason())
-                && !getRow(Requirement.EVIDENCE_COMPLETE).hasReason(Reason.CANARY_INFLATED);
+    /** A mismatch in streams that lack no record shows a defect of the harness, whose seals and watermarks then prove nothing. */
+    private boolean isIrrefutable(Finding finding, Retention retention) {
+        FindingCollector evidence = getRow(Requirement.EVIDENCE_COMPLETE);
+        boolean isRecorderDefective =
+                (evidence.hasReason(Reason.CANARY_MISMATCH) || evidence.hasReason(Reason.FAULT_LOG_MISMATCH))
+                        && !(hasUnclosedStream
+                                || evidence.hasReason(Reason.STREAM_DEFECTIVE)
+                                || evidence.hasReason(Reason.RECORDS_MISSING));
+        return !evidence.hasReason(Reason.CANARY_INFLATED)
+                && (PROVEN_BY_PRESENCE.contains(finding.reason())
+                        || (retention == Retention.COUNTED && !isRecorderDefective));
     }
 
-    /** Returns what {@code finding} counts as, given this task's evidence: itself, the cause of an omission, or nothing. */
-    public Optional<Finding> resolveFinding(Requirement requirement, Finding finding) {
+    /** Returns what {@code finding} counts as in its row, given this task's evidence: itself, the cause of an omission, or nothing. */
+    public Optional<Finding> resolveFinding(Requirement requirement, Finding finding, Retention retention) {
         Optional<Finding> omissionCause = exceededLimit.or(() -> abandonment).or(() -> skippedWork);
         if (omissionCause.isPresent() && OMISSIONS.contains(finding.reason())) {
             return omissionCause;
         }
         boolean isAbsenceVoid = lacksEvidence(requirement)
                 || ((exceededLimit.isPresent() || hasUnclosedStream) && requirement != Requirement.EVIDENCE_COMPLETE);
-        return Optional.of(finding).filter(_ -> !isAbsenceVoid || isIrrefutable(finding));
+        return Optional.of(finding)
+                .filter(_ -> retention != Retention.UNDECIDED && (!isAbsenceVoid || isIrrefutable(finding, retention)));
     }
 
     private void addOnce(Requirement requirement, Finding finding) {

@@ -25,12 +25,13 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.result.FindingCollector;
 import dev.effectcert.verdict.result.LabStallCounter;
 import dev.effectcert.verdict.result.ResultTable;
+import dev.effectcert.verdict.result.RetainedFinding;
 import dev.effectcert.verdict.result.Retention;
 import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.verdict.timeline.Recorded;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,11 +55,10 @@ public final class JudgedTask {
         DAMAGED
     }
 
-    /** The part of a main task that the verdict completes. */
-    record MainDeployment(RunHistory history, CheckerSuite suite, MainStepFindings steps) {}
-
     private final ResultTable results;
-    private final @Nullable MainDeployment main;
+    /** The checkers of a main task, whose rows the verdict completes. */
+    private final @Nullable CheckerSuite main;
+
     private final State state;
     private final CellTraits cellTraits;
     private final boolean hasEngineFailed;
@@ -66,6 +66,7 @@ public final class JudgedTask {
     private final Verdict.LabStalls labStalls;
     private final List<ProgramStarted> programs;
     private final Map<String, ItemResult> cellItems = new HashMap<>();
+    private final Set<RowFinding> finalCellFindings = new LinkedHashSet<>();
     private List<JudgedCell> cells = List.of();
 
     /**
@@ -82,15 +83,14 @@ public final class JudgedTask {
         cellTraits = history.log().getCellTraits();
         results = new ResultTable(history, hasMain ? listener : (_, _) -> {});
         CheckerSuite suite = new CheckerSuite(history, results);
-        MainStepFindings steps = new MainStepFindings(task, history);
         try {
-            suite.checkTask(task, batchRecordLimit, steps);
+            suite.checkTask(task, batchRecordLimit);
         } catch (RuntimeException e) {
             results.failUnfinishedRows(e.toString());
         }
         // If this fails, a main deployment can still prove a violation.
         results.runCheck(Requirement.SINGLE_EFFECT, _ -> judgeCells(task, history));
-        main = hasMain ? new MainDeployment(history, suite, steps) : null;
+        main = hasMain ? suite : null;
         state = deriveState(history);
         hasEngineFailed = state != State.DISTURBED && EngineFailures.hasEndedTask(history);
         controls = suite.countControls();
@@ -109,6 +109,7 @@ public final class JudgedTask {
         List<CellEvidence> views = CellEvidence.groupCells(task, history.log().getRecords());
         cells = ExperimentJudge.judgeTask(task, views);
         cells.forEach(cell -> cellItems.putAll(CellItems.evaluateItems(cell)));
+        cells.forEach(cell -> finalCellFindings.addAll(cell.listLastingFindings()));
         UnjudgedRepeats.findRepeat(views, history.log().listEvents(InCell.class))
                 .ifPresent(finding -> results.addResolvedFinding(Requirement.SINGLE_EFFECT, results.addTask(finding)));
     }
@@ -125,10 +126,7 @@ public final class JudgedTask {
         if (isUnclosed || evidence.hasReason(Reason.HARNESS_FAILED)) {
             return State.LOST;
         }
-        return main != null
-                        && listLastingFindings(State.SEALED).isEmpty()
-                        && (results.isDisturbed()
-                                || !main.steps().getUndecidedFindings().isEmpty())
+        return main != null && listLastingFindings(State.SEALED).isEmpty() && results.isDisturbed()
                 ? State.DISTURBED
                 : State.SEALED;
     }
@@ -139,7 +137,10 @@ public final class JudgedTask {
         if (findings.stream().anyMatch(row -> row.finding().reason().getStatus() == Status.UNMET)) {
             return ItemResult.VIOLATED;
         }
-        if (hasEngineFailed || state == State.DAMAGED || !findings.isEmpty()) {
+        if (hasEngineFailed
+                || state == State.DAMAGED
+                || !findings.isEmpty()
+                || !listUndecidedFindings().isEmpty()) {
             return ItemResult.BLOCKED;
         }
         if (id.equals(WorkIds.MAIN)) {
@@ -160,13 +161,16 @@ public final class JudgedTask {
         return hasEngineFailed;
     }
 
+    /** Returns whether an acknowledged record may be missing. The findings that were final before it still count. */
+    public boolean isDamaged() {
+        return state == State.DAMAGED;
+    }
+
     /** Returns a violation that the verdict will have, whatever the other tasks show. */
     public Optional<Finding> findViolation() {
         return Stream.concat(
                         listLastingFindings().stream(),
-                        cells.stream()
-                                .flatMap(cell -> cell.listLastingFindings().stream())
-                                .flatMap(row -> resolveCellFinding(row).stream()))
+                        finalCellFindings.stream().flatMap(row -> resolveCellFinding(row).stream()))
                 .map(RowFinding::finding)
                 .filter(finding -> finding.reason().getStatus() == Status.UNMET)
                 .findFirst();
@@ -178,30 +182,34 @@ public final class JudgedTask {
     }
 
     private List<RowFinding> listLastingFindings(State assumedState) {
-        List<RowFinding> findings = new ArrayList<>();
+        Set<RowFinding> findings = new LinkedHashSet<>();
         results.listFindings((requirement, finding) -> {
             Reason reason = finding.reason();
             if (Retention.isUnconditional(reason)
                     || reason == Reason.EVIDENCE_INCOMPLETE
-                    || (reason == Reason.LOST_EFFECT && assumedState == State.SEALED)
                     || (requirement == Requirement.EVIDENCE_COMPLETE && assumedState == State.DAMAGED)) {
                 findings.add(new RowFinding(requirement, finding));
             }
         });
-        if (main != null && assumedState != State.DAMAGED) {
-            findings.addAll(main.steps().getCountedFindings());
-        }
-        return findings;
+        results.getLastingFindings()
+                .listFindings(Retention.COUNTED)
+                .forEach(retained -> findings.add(new RowFinding(retained.requirement(), retained.finding())));
+        return List.copyOf(findings);
     }
 
-    /** Returns what {@code row}, a finding of one of this task's cells, counts as. A lost cell has already applied its own rules. */
+    /** Lists those of its main deployment. */
+    List<Finding> listUndecidedFindings() {
+        return results.getLastingFindings().listFindings(Retention.UNDECIDED).stream()
+                .map(RetainedFinding::finding)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns what {@code row}, a finding of one of this task's cells, counts as. */
     Optional<RowFinding> resolveCellFinding(RowFinding row) {
-        return state == State.LOST
-                ? Optional.of(row)
-                        .filter(_ -> row.finding().step() != null
-                                || Retention.isUnconditional(row.finding().reason()))
-                : results.resolveFinding(row.requirement(), row.finding())
-                        .map(finding -> new RowFinding(row.requirement(), finding));
+        Retention retention = finalCellFindings.contains(row) ? Retention.COUNTED : Retention.DISCARDED;
+        return results.resolveFinding(row.requirement(), row.finding(), retention)
+                .map(finding -> new RowFinding(row.requirement(), finding));
     }
 
     State getState() {
@@ -213,7 +221,7 @@ public final class JudgedTask {
     }
 
     @Nullable
-    MainDeployment getMain() {
+    CheckerSuite getMain() {
         return main;
     }
 

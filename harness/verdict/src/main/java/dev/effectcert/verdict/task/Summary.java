@@ -85,14 +85,9 @@ public final class Summary {
     }
 
     private static String describeRepeats(Coverage coverage) {
-        Coverage.Tasks tasks = coverage.tasks();
-        String exception = tasks == null || tasks.undecidedFindings().isEmpty()
-                ? ""
-                : "apart from undecided findings in work that ran again, ";
-        return exception
-                + (coverage.explainedRepeatCount() == 0
-                        ? "no step was repeated"
-                        : "every repeat was explained (%s steps, %s avoidable)"
-                                .formatted(coverage.explainedRepeatCount(), coverage.avoidableRepeatCount()));
+        return coverage.explainedRepeatCount() == 0
+                ? "no step was repeated"
+                : "every repeat was explained (%s steps, %s avoidable)"
+                        .formatted(coverage.explainedRepeatCount(), coverage.avoidableRepeatCount());
     }
 }

@@ -23,6 +23,7 @@ import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.JudgedCell;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.result.ResultTable;
+import dev.effectcert.verdict.result.Retention;
 import dev.effectcert.verdict.task.JudgedTask.State;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -80,7 +81,7 @@ public final class TaskMerger {
         otherTasks = tasks.stream().filter(task -> !task.equals(mainTask)).toList();
         if (mainTask != null) {
             results = mainTask.getResults();
-            suite = Objects.requireNonNull(mainTask.getMain()).suite();
+            suite = Objects.requireNonNull(mainTask.getMain());
         } else {
             RunHistory history = RunHistory.scanEvidence(new EmptyEvidence(source), source.getPlan());
             results = new ResultTable(history, listener);
@@ -104,19 +105,14 @@ public final class TaskMerger {
             results.addResolvedFinding(
                     Requirement.EVIDENCE_COMPLETE,
                     Finding.createForRun(Reason.PLAN_INCOMPLETE, "No task ran the main deployment."));
-        } else if (mainTask != null && mainTask.getState() == State.LOST) {
-            // Its table has voided them.
-            Objects.requireNonNull(mainTask.getMain())
-                    .steps()
-                    .getCountedFindings()
-                    .forEach(this::addFinding);
         }
         otherTasks.forEach(this::addOtherTask);
         results.runCheck(Requirement.SINGLE_EFFECT, _ -> addCells());
         suite.checkRun(cells);
         if (mainTask == null) {
-            Stream.of(Requirement.values()).forEach(requirement -> results.finishRow(requirement, _ -> {}));
+            Stream.of(Requirement.values()).forEach(results::finishRow);
         }
+        listUndecidedFindings().forEach(this::blockRow);
         if (results.getRow(Requirement.SINGLE_EFFECT).hasReason(Reason.PLAN_INCOMPLETE)) {
             // The last loss of a cell is the likely cause of the omission.
             otherTasks.reversed().stream()
@@ -133,6 +129,33 @@ public final class TaskMerger {
                     .min(Comparator.comparing(task -> task.getResults().hasSkippedWork()))
                     .ifPresent(this::addEvidenceFindings);
         }
+    }
+
+    private List<Finding> listUndecidedFindings() {
+        return Finding.numberFindings(
+                "U",
+                Stream.concat(
+                        cells.discarded().undecidedFindings().stream(),
+                        tasks.stream().flatMap(task -> task.listUndecidedFindings().stream())));
+    }
+
+    /** A later attempt cannot decide {@code undecided}, since a rare defect does not recur. */
+    private void blockRow(Finding undecided) {
+        results.addResolvedFinding(
+                switch (undecided.reason()) {
+                    case UNDETERMINED_LOSS, HARNESS_STALLED -> Requirement.NO_LOST_EFFECT;
+                    case ENDLESS_REDELIVERY -> Requirement.BOUNDED_REDELIVERY;
+                    default -> Requirement.SINGLE_EFFECT;
+                },
+                new Finding(
+                        null,
+                        Reason.UNDECIDED_FINDING,
+                        undecided.task(),
+                        undecided.cell(),
+                        undecided.experiment(),
+                        undecided.step(),
+                        undecided.id() + " is undecided. " + undecided.message(),
+                        undecided.records()));
     }
 
     private void addOtherTask(JudgedTask task) {
@@ -160,7 +183,7 @@ public final class TaskMerger {
         List<JudgedCell> allCells =
                 tasks.stream().flatMap(task -> task.getCells().stream()).toList();
         DerivedIdChecker.checkCells(allCells.stream().map(JudgedCell::getCell).toList())
-                .flatMap(finding -> results.resolveFinding(Requirement.STABLE_IDENTITY, finding))
+                .flatMap(finding -> results.resolveFinding(Requirement.STABLE_IDENTITY, finding, Retention.DISCARDED))
                 .ifPresent(finding -> results.addResolvedFinding(Requirement.STABLE_IDENTITY, finding));
         cells = ExperimentJudge.combineCells(source, allCells);
         for (RowFinding row : cells.findings()) {
@@ -168,7 +191,7 @@ public final class TaskMerger {
             if (task != null) {
                 task.resolveCellFinding(row).ifPresent(this::addFinding);
             } else {
-                results.resolveFinding(row.requirement(), row.finding())
+                results.resolveFinding(row.requirement(), row.finding(), Retention.DISCARDED)
                         .ifPresent(finding -> results.addResolvedFinding(row.requirement(), finding));
             }
         }
@@ -253,9 +276,6 @@ public final class TaskMerger {
         List<JudgedTask> discardedTasks = tasks.stream()
                 .filter(task -> task.getState() == State.LOST || (task.getMain() != null && !task.equals(mainTask)))
                 .toList();
-        Stream<Finding> mainFindings = discardedTasks.stream()
-                .flatMap(task -> Stream.ofNullable(task.getMain()))
-                .flatMap(main -> main.steps().getUndecidedFindings().stream());
         // The discarded cells already include the others.
         long tasksWithoutCell = discardedTasks.stream()
                 .filter(task -> task.getCells().isEmpty())
@@ -264,7 +284,7 @@ public final class TaskMerger {
         return new Coverage.Tasks(
                 tasks.size(),
                 (int) tasksWithoutCell + discardedCells.cellCount(),
-                Finding.numberFindings("U", Stream.concat(discardedCells.undecidedFindings().stream(), mainFindings)),
+                listUndecidedFindings(),
                 Finding.numberFindings("P", discardedCells.processFailures().stream()),
                 findFirstLossCause().orElse(null));
     }

@@ -154,6 +154,11 @@ record EngineDesign(
         return guarantee == Guarantee.AT_MOST_ONCE;
     }
 
+    /** Returns the length from which a stall of a whole agent is a fault, and no longer noise. */
+    long getFreezeThresholdNs() {
+        return hasTakeover() ? takeoverTimeoutNs : ackTimeoutNs;
+    }
+
     boolean hasTakeover() {
         return expiry != Expiry.NEVER;
     }

@@ -151,7 +151,7 @@ class LeaseSimulationTest {
 
         List<Outcome> outcomes = listOutcomesBesideAFault();
 
-        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(456);
+        assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(460);
         assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(180);
         assertThat(histories.stream()
                         .filter(history -> history.isCorrectEngine() && history.getOutcome() != Outcome.PASS))
@@ -160,7 +160,7 @@ class LeaseSimulationTest {
                         .filter(history ->
                                 history.hasViolationWith(Exposure.NOISE) && history.getOutcome() == Outcome.FAIL)
                         .count())
-                .isGreaterThanOrEqualTo(412);
+                .isGreaterThanOrEqualTo(411);
     }
 
     /** Such a violation leaves the records of a permitted repeat. */

@@ -118,7 +118,9 @@ final class Simulation {
         context.log()
                 .deleteEvents(event -> context.random().drawBoolean(share)
                         && switch (event) {
-                            case AgentStalled _, HostStalled _, StatusDelayed _ -> true;
+                            case AgentStalled stall ->
+                                stall.durationNs() < context.design().getFreezeThresholdNs();
+                            case HostStalled _, StatusDelayed _ -> true;
                             case ServiceDelayed delay ->
                                 !StoreClient.LONG_POLL_SHAPES.contains(delay.request())
                                         && delay.longestWaitNs()

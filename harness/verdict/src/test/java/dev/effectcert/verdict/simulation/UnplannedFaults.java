@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Causes the failures that no plan contains. Some are too short to be recorded. */
 final class UnplannedFaults {
@@ -210,6 +211,13 @@ final class UnplannedFaults {
 
     /** Agent 1 reaches the services through agent 0, so its probes notice that agent's stalls too. */
     private void recordStall(int agent, TimeRange stall) {
+        // It cuts off its own hosts, and agent 0 cuts every host off from the services.
+        if (stall.getLengthNs() >= context.design().getFreezeThresholdNs()) {
+            IntStream.range(0, Workload.HOST_COUNT)
+                    .filter(host -> agent == 0 || Workload.getAgent(host) == agent)
+                    .forEach(host ->
+                            context.truth().incidents.addIncident(Exposure.FAULT, host, stall.minNs(), stall.maxNs()));
+        }
         // The agent records two consecutive stalls of half the threshold as one.
         long halfThresholdNs = context.getStallThresholdNs() / 2;
         TimeRange previous = stall.getLengthNs() > halfThresholdNs ? lastStallsByAgent.put(agent, stall) : null;
