@@ -81,6 +81,20 @@ test("serves signals and schedules", async (context) => {
   assert.deepEqual(calls.flat(), ["signal", { workflowId: "w" }, "create", { scheduleId: "s" }, "delete", "s"]);
 });
 
+test("answers a status that JSON cannot encode with 500", async (context) => {
+  Object.assign(process.env, { EFFECTCERT_PORT: "0" });
+  const status = { completed: true, version: 1n };
+  const server = serveHost({
+    startWorkflow: async () => {},
+    getStatus: async () => status,
+    executeDispatch: async () => {},
+  });
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  assert.equal((await fetch(`http://127.0.0.1:${port}/v1/workflows/w`)).status, 500);
+});
+
 test("bounds the number of attempts", async (context) => {
   const { gateway, requests } = await startGateway(context, Array(9).fill(503));
   await assert.rejects(gateway.runStep(STEP, "logical"), /returned 503/);

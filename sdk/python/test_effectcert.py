@@ -82,8 +82,7 @@ class GatewayClientTest(unittest.TestCase):
 
 
 class ServeHostTest(unittest.TestCase):
-    def test_routes_the_deletion_of_a_schedule(self) -> None:
-        host = Mock(create_schedule=Mock(), delete_schedule=Mock())
+    def connect_to_host(self, host: Mock) -> HTTPConnection:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
         os.environ["EFFECTCERT_PORT"] = str(port)
@@ -97,6 +96,18 @@ class ServeHostTest(unittest.TestCase):
             except ConnectionRefusedError:
                 self.assertLess(monotonic(), deadline)
                 sleep(0.01)
+        return connection
+
+    def test_answers_a_status_that_json_cannot_encode_with_500(self) -> None:
+        connection = self.connect_to_host(Mock(get_status=Mock(return_value={"abandonedSteps": set()})))
+
+        connection.request("GET", "/v1/workflows/a")
+
+        self.assertEqual(connection.getresponse().status, 500)
+
+    def test_routes_the_deletion_of_a_schedule(self) -> None:
+        host = Mock(create_schedule=Mock(), delete_schedule=Mock())
+        connection = self.connect_to_host(host)
 
         connection.request("DELETE", "/v1/schedules/a%2Fb")
 

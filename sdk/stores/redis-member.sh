@@ -7,7 +7,7 @@ config=$EFFECTCERT_DATA_DIRECTORY/redis.conf
 
 write_config() {
   if [[ ! -f $config ]]; then
-    printf '%s\n' "dir $EFFECTCERT_DATA_DIRECTORY" "protected-mode no" "$@" >"$config.new"
+    printf '%s\n' "protected-mode no" "$@" >"$config.new"
     mv "$config.new" "$config"
   fi
 }
@@ -17,12 +17,12 @@ case $1 in
     primary="no one"
     ((EFFECTCERT_MEMBER_INDEX == 0)) || primary="$EFFECTCERT_SERVICE_STORE_0_IP 6379"
     write_config "port 6379" "replicaof $primary" "appendonly yes" "appendfsync always" "repl-diskless-sync-delay 0"
-    exec redis-server "$config"
+    exec redis-server "$config" --dir "$EFFECTCERT_DATA_DIRECTORY"
     ;;
   sentinel)
     write_config "port 26379" "sentinel monitor store $EFFECTCERT_SERVICE_STORE_0_IP 6379 2" \
       "sentinel down-after-milliseconds store 2000" "sentinel failover-timeout store 5000"
-    exec redis-server "$config" --sentinel
+    exec redis-server "$config" --dir "$EFFECTCERT_DATA_DIRECTORY" --sentinel
     ;;
   check-store)
     [[ $(redis-cli info replication) =~ master_link_status:up|slave1:[^[:space:]]*state=online ]]

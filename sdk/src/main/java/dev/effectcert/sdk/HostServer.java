@@ -110,8 +110,9 @@ public final class HostServer implements AutoCloseable {
             return routeRequest(request.getMethod(), request.getPath(), body);
         } catch (JsonProcessingException e) {
             return createErrorResponse(400, e.getOriginalMessage());
-        } catch (Exception e) {
-            // Other JVM languages throw checked exceptions without declaring them.
+        } catch (Exception | LinkageError | AssertionError e) {
+            // Other JVM languages throw checked exceptions without declaring them, and a missing driver is a
+            // LinkageError.
             logError(request.getPath() + " failed", e);
             return createErrorResponse(500, e.toString());
         }
@@ -182,7 +183,7 @@ public final class HostServer implements AutoCloseable {
         return response;
     }
 
-    private static void logError(String message, Exception cause) {
+    private static void logError(String message, Throwable cause) {
         System.getLogger(HostServer.class.getName()).log(System.Logger.Level.ERROR, message, cause);
     }
 }

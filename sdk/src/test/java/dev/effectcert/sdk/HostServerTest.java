@@ -38,7 +38,7 @@ class HostServerTest implements EngineHost {
     private final List<Object> calls = new CopyOnWriteArrayList<>();
     private final Semaphore dispatchPermits = new Semaphore(0);
     private HostServer server;
-    private volatile Exception healthFailure;
+    private volatile Throwable healthFailure;
 
     @Override
     public void checkHealth() {
@@ -49,7 +49,7 @@ class HostServerTest implements EngineHost {
 
     /** Throws as a host in Kotlin or Scala does. */
     @SuppressWarnings("unchecked")
-    private static <E extends Exception> void throwUndeclared(Exception failure) throws E {
+    private static <E extends Throwable> void throwUndeclared(Throwable failure) throws E {
         throw (E) failure;
     }
 
@@ -136,7 +136,10 @@ class HostServerTest implements EngineHost {
 
     @Test
     void shouldAnswerUndeclaredCheckedExceptionWith500() throws Exception {
-        for (Exception failure : List.of(new IOException("store is down"), new TimeoutException("store is down"))) {
+        for (Throwable failure : List.of(
+                new IOException("store is down"),
+                new TimeoutException("store is down"),
+                new NoClassDefFoundError("store is down"))) {
             healthFailure = failure;
 
             HttpResponse<String> response = sendRequest(Routes.HEALTH, null);

@@ -41,6 +41,33 @@ class InitTest {
                 .doesNotContain("skipped", "submit would refuse");
     }
 
+    @Tag("adapters")
+    @Test
+    void shouldStartAReplicatedEngineInADirectoryWhosePathHasASpace() throws Exception {
+        runCommand(directory, "init engine --language python --store redis --replicated", 0);
+        Path dataDirectory = Files.createDirectory(directory.resolve("My Projects"));
+
+        // The namespaces free the member's fixed port, and end it with the script.
+        String script = "bash engine/redis-member.sh store >output.log 2>&1 & "
+                + "until grep -qsE 'Ready to accept|FATAL' output.log; do sleep 0.1; done";
+        List<String> command = List.of(
+                "env",
+                "EFFECTCERT_DATA_DIRECTORY=" + dataDirectory,
+                "EFFECTCERT_MEMBER_INDEX=0",
+                "unshare",
+                "--map-root-user",
+                "--net",
+                "--pid",
+                "--kill-child",
+                "bash",
+                "-c",
+                script);
+        try (CommandProcess member = new CommandProcess(directory, command)) {
+            member.assertExitCode(0);
+        }
+        assertThat(directory.resolve("output.log")).content().contains("Ready to accept");
+    }
+
     @Test
     void shouldNameTheOptionsThatAReplicatedEngineNeeds() throws Exception {
         assertThat(runCommand(directory, "init engine --language node --store redis --replicated", 64)

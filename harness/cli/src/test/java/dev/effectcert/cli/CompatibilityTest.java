@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.xml.xpath.XPathFactory;
@@ -120,12 +121,16 @@ class CompatibilityTest {
         assertThat(runCommand("explain", output, finding.step().toString(), "--all"))
                 .contains("not judged again", "delivered effect 2")
                 .contains(finding.records().stream().map(RecordId::toString).toList());
+        // The findings of the first two releases have no id.
+        Optional.ofNullable(finding.id())
+                .ifPresent(id -> assertThat(runCommand("explain", output, id))
+                        .contains("not judged again", "delivered effect 2"));
         assertThat(runCommand("compare", output, output.toString()))
                 .contains("0 changed", "Experiments are not compared");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
     void shouldExplainTheFindingsAndExperimentsOfAnEarlierRelease(String version) throws IOException {
         Path output = extractFixture(FIXTURE_DIRECTORY.resolve(version + "-pass.tar.gz"));
         List<Finding> repeats = RunOutput.readVerdict(output).coverage().explainedRepeats();

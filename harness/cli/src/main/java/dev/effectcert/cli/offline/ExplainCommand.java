@@ -71,15 +71,15 @@ public final class ExplainCommand implements Callable<Integer> {
 
         hashing.join();
         DefectCollector evidence = new DefectCollector(bundle);
-        if (!bundle.hasCurrentFormat()) {
-            return printText(
-                    evidence,
-                    UNJUDGED_NOTICE + "\n" + formatEvents(UnjudgedEvidence.describeStep(evidence, step, List.of())));
-        }
         EvidenceSource mainTask = evidence.findMainTask()
                 .orElseThrow(() -> new InvalidInputException(
                         "step: is %s, but this run has no main deployment; name a finding or an experiment"
                                 .formatted(step)));
+        if (!bundle.hasCurrentFormat()) {
+            return printText(
+                    evidence,
+                    UNJUDGED_NOTICE + "\n" + formatEvents(UnjudgedEvidence.describeStep(mainTask, step, List.of())));
+        }
         StepHistory history = StepHistories.loadHistories(mainTask, plan, List.of(step))
                 .firstEntry()
                 .getValue();

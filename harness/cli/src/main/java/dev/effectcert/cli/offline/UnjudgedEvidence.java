@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -75,10 +76,13 @@ final class UnjudgedEvidence {
         Integer step = finding.step();
         return step == null || step >= evidence.getPlan().getStepCount()
                 ? List.of()
-                : describeStep(evidence, step, finding.records());
+                : evidence.listTasks().stream()
+                        .filter(task -> Objects.equals(task.getRun().findTaskNumber(), finding.task()))
+                        .flatMap(task -> describeStep(task, step, finding.records()).stream())
+                        .toList();
     }
 
-    /** Describes the records of a step of the main deployment, and what happened to its hosts and the services around that time. */
+    /** Describes the records of a step of the main task {@code evidence}, and what happened to its hosts and the services around that time. */
     static List<StepEvent> describeStep(EvidenceSource evidence, int step, List<RecordId> citedRecords) {
         Plan plan = evidence.getPlan();
         Collection<EvidenceRecord> records = readRecords(evidence, step);
