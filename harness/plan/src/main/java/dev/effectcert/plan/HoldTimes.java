@@ -39,6 +39,12 @@ public record HoldTimes(Plan plan) {
         return limitStepHold(time);
     }
 
+    /** Returns the heartbeat time, or half of the longest possible lease. An owner that declares a shorter lease renews only that often. */
+    public Duration getRenewalBound() {
+        return Collections.max(
+                List.of(getHeartbeatTime(), limitStepHold(getLeaseBound().dividedBy(2))));
+    }
+
     /** Returns a hold that outlasts a sibling's by the heartbeat time, unless a step that long would near {@code stepTimeout}. */
     public Duration getSecondBranchHold() {
         return Collections.max(

@@ -54,6 +54,7 @@ final class AttemptEvaluator {
             ActionKind.DROP_NEXT_REQUESTS,
             ActionKind.RESET_CONNECTIONS,
             ActionKind.REJECT_REQUEST,
+            ActionKind.REJECT_NEXT_REQUEST,
             ActionKind.REJECT_EQUAL_REQUESTS,
             ActionKind.REJECT_ALL_REQUESTS,
             ActionKind.CRASH_HOST,
@@ -204,7 +205,8 @@ final class AttemptEvaluator {
             case DELAY_MESSAGE, RACE_POLLS, STAGGER_POLLS -> MessageHeld.class;
             case DROP_MESSAGE, DROP_NEXT_REQUESTS, RESET_CONNECTIONS -> ConnectionsReset.class;
             case UPGRADE_HOST, UPGRADE_OTHER_HOST, UPGRADE_ALL_HOSTS, CRASH_AND_UPGRADE_ALL_HOSTS -> HostUpgraded.class;
-            case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS -> RequestRejected.class;
+            case REJECT_REQUEST, REJECT_NEXT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS ->
+                RequestRejected.class;
             case CRASH_HOST,
                     STOP_ALL_HOSTS,
                     STOP_HOST,

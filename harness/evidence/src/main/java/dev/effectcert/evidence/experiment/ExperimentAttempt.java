@@ -43,7 +43,7 @@ public record ExperimentAttempt(
         INAPPLICABLE,
         POINT_NOT_REACHED,
         ACTION_NOT_APPLIED,
-        /** Every action was applied, but a step was not settled, or a hold was too short. */
+        /** Every action was applied, but the records do not show the situation that the experiment claims to test. */
         PREMISE_NOT_MET,
         /** It landed in a batch, but only a sibling's fault can explain what the engine did. */
         UNEXPLAINED_IN_BATCH,

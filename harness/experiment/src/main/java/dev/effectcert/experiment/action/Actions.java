@@ -46,6 +46,7 @@ public final class Actions {
                 holdTraffic(context, Partition.Target.WITNESS, Partition.Direction.FROM_HOST);
             case LOSE_REPLIES -> new LoseReplies(context);
             case REJECT_REQUEST -> new RejectRequests(context, RejectRequests.Scope.REQUEST);
+            case REJECT_NEXT_REQUEST -> new RejectRequests(context, RejectRequests.Scope.NEXT_REQUEST);
             case REJECT_EQUAL_REQUESTS -> new RejectRequests(context, RejectRequests.Scope.SHAPE);
             case REJECT_ALL_REQUESTS -> new RejectRequests(context, RejectRequests.Scope.ALL);
             case UPGRADE_HOST -> new UpgradeHosts(context, Fault.Kind.STOP, host -> host == context.getHost());

@@ -35,7 +35,7 @@ final class DropNextRequests implements Action {
 
     @Override
     public boolean isReadyToHeal() {
-        return age.hasReached(context.times().getHeartbeatTime());
+        return age.hasReached(context.times().getRenewalBound());
     }
 
     @Override

@@ -12,6 +12,8 @@ final class RejectRequests implements Action {
     enum Scope {
         /** Only the request at the point. */
         REQUEST,
+        /** The first later request that names the workflow, or that no idle host sends. */
+        NEXT_REQUEST,
         /** That request, and each later one of its shape. */
         SHAPE,
         ALL
@@ -28,7 +30,7 @@ final class RejectRequests implements Action {
         this.context = context;
         this.scope = scope;
         age = context.startStopwatch();
-        status = scope == Scope.ALL
+        status = scope == Scope.ALL || scope == Scope.NEXT_REQUEST
                 ? Status.APPLIED
                 : switch (getRequest().rejectability()) {
                     case REJECTABLE -> Status.APPLIED;
@@ -42,6 +44,13 @@ final class RejectRequests implements Action {
         boolean isInScope = switch (scope) {
             case REQUEST -> context.trigger().isMessage(message);
             case SHAPE -> message.shape().equals(getRequest().shape());
+            case NEXT_REQUEST ->
+                !hasRejected
+                        && (!context.holds().isIdleTraffic(message)
+                                || message.content()
+                                        .contains(context.workflow()
+                                                .getDeclaration()
+                                                .id()));
             case ALL -> true;
         };
         // A host that exits upon an error must be able to start again.
@@ -62,13 +71,20 @@ final class RejectRequests implements Action {
     }
 
     @Override
+    public boolean isReadyToHeal() {
+        return scope != Scope.NEXT_REQUEST
+                || hasRejected
+                || age.hasReached(context.times().getRenewalBound());
+    }
+
+    @Override
     public boolean hasActed() {
         return hasRejected;
     }
 
     @Override
     public boolean healAction() {
-        if (!isHealed && hasRejected && scope != Scope.REQUEST) {
+        if (!isHealed && hasRejected && (scope == Scope.SHAPE || scope == Scope.ALL)) {
             context.cell()
                     .getRecorder()
                     .recordEvent(new RejectionsEnded(

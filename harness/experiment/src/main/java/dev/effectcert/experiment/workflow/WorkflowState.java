@@ -21,6 +21,7 @@ final class WorkflowState {
 
     private final CompletableFuture<Boolean> finalAck = new CompletableFuture<>();
     private volatile int lastAckedStep = -1;
+    private volatile boolean hasFirstAck;
 
     WorkflowState(PlannedWorkflow workflow) {
         this.workflow = workflow;
@@ -29,13 +30,17 @@ final class WorkflowState {
 
     void noteAck(int step) {
         lastAckedStep = step;
+        if (step == workflow.firstStep()) {
+            hasFirstAck = true;
+        }
         if (step == workflow.firstStep() + workflow.stepCount() - 1) {
             finalAck.complete(true);
         }
     }
 
+    /** A queue can start step 1 from the body of step 0, which may then still be incomplete after the last ack. */
     boolean mayNeedDispatch() {
-        return workflow.awaitsDispatch() && lastAckedStep <= workflow.firstStep();
+        return workflow.awaitsDispatch() && (lastAckedStep <= workflow.firstStep() || !hasFirstAck || hasFinalAck());
     }
 
     boolean hasFinalAck() {

@@ -169,6 +169,15 @@ final class FakeCell implements Cell, Interception {
                 injections);
     }
 
+    FakeCell(String timingName, @Nullable Duration timing, Precondition precondition, Injection... injections) {
+        this(
+                createHoldTimes(timingName, timing),
+                /* isTraced= */ false,
+                WorkflowShape.TWO_STEPS,
+                precondition,
+                injections);
+    }
+
     private FakeCell(
             HoldTimes times,
             boolean isTraced,
@@ -261,7 +270,7 @@ final class FakeCell implements Cell, Interception {
         return recorder.events.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
-    private static HoldTimes createHoldTimes(String timingName, Duration timing) {
+    private static HoldTimes createHoldTimes(String timingName, @Nullable Duration timing) {
         ObjectNode manifest = Json.MAPPER.valueToTree(PLAN.getManifest());
         manifest.withObject("timings").set(timingName, Json.MAPPER.valueToTree(timing));
         return new HoldTimes(Plan.create(1, PLAN.getProfile(), Json.MAPPER.convertValue(manifest, Manifest.class)));

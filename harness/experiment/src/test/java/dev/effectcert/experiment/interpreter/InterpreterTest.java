@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InterpreterTest {
     static final Point CLAIM = new Point(Point.Kind.REQUEST, 0, "claim", Point.Filter.NAMES_WORKFLOW);
@@ -340,6 +341,77 @@ class InterpreterTest {
         cell.enterGate(2, 0);
 
         assertThat(cell.calls).containsExactly("submit 0 to 0", "partition 0", "pause 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldDispatchAgainWhileStepZeroMayBeIncomplete(boolean hasFirstEffect) {
+        FakeCell cell = new FakeCell(Precondition.CONTENDED);
+        cell.advanceClock(10);
+        cell.enterGate(1, 1);
+        if (hasFirstEffect) {
+            cell.storeEffect(0, 0);
+            cell.storeEffect(1, 1);
+        }
+        cell.calls.clear();
+
+        cell.advanceClock(1000);
+
+        assertThat(cell.calls).anyMatch(call -> call.startsWith("dispatch"));
+    }
+
+    @Test
+    void shouldLetALaterStepRecoverWithoutADispatch() {
+        FakeCell cell = new FakeCell(Precondition.CONTENDED);
+        cell.advanceClock(10);
+        cell.storeEffect(0, 0);
+        cell.enterGate(1, 1);
+        cell.calls.clear();
+
+        cell.advanceClock(5000);
+
+        assertThat(cell.calls).noneMatch(call -> call.startsWith("dispatch"));
+    }
+
+    @Test
+    void shouldHoldTheGateUntilRecoveryDeadlineSettlesAStepWithoutTakeover() {
+        FakeCell cell = new FakeCell(
+                "takeoverTimeout",
+                null,
+                Precondition.SETTLED_STEP,
+                new Injection(Point.atStep(Point.Kind.GATE, 1), ActionKind.CRASH_HOST, Release.AT_ONCE));
+        cell.enterGate(0, 1);
+        cell.advanceClock(500);
+        cell.storeEffect(0, 0);
+
+        cell.advanceClock(10_490);
+        assertThat(cell.calls).doesNotContain("crash 0", "status");
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("crash 0");
+    }
+
+    @Test
+    void shouldEndAFaultAfterTheExpiryTimeOnceASuccessorHasAppeared() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.PARTITION_HOST, Release.PAST_TIMEOUTS));
+        cell.enterGate(0, 0);
+        cell.advanceClock(7000);
+        assertThat(cell.calls).doesNotContain("heal partition 0");
+
+        cell.enterGate(1, 0);
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("heal partition 0");
+    }
+
+    @Test
+    void shouldKeepAnEarlierFaultThroughTheWaitOfALaterOne() {
+        FakeCell cell = new FakeCell(
+                new Injection(GATE, ActionKind.CRASH_HOST, Release.COMPLETION),
+                new Injection(Point.PREVIOUS_FAULT, ActionKind.CRASH_SERVICES, Release.PAST_TIMEOUTS));
+        cell.enterGate(0, 0);
+
+        cell.advanceClock(14_000);
+
+        assertThat(cell.calls).contains("heal crash services").doesNotContain("heal crash 0");
     }
 
     @Test

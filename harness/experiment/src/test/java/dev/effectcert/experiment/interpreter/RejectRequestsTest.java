@@ -46,6 +46,20 @@ class RejectRequestsTest {
     }
 
     @Test
+    void shouldRejectOneRenewalThatComesLongAfterTheDeclaredLease() {
+        FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.REJECT_NEXT_REQUEST, Release.AT_ONCE));
+        FakeCell.Response gate = cell.enterGate(1, 0);
+        cell.advanceClock(4900);
+
+        assertThat(cell.sendRequest(1, "poll")).isEqualTo(Decision.PASS);
+        assertThat(cell.sendRequest(1, "renew")).isEqualTo(Decision.REJECT);
+        assertThat(cell.sendRequest(1, "renew")).isEqualTo(Decision.PASS);
+        cell.advanceClock(5000);
+        assertThat(gate.state).isEqualTo("held");
+        assertThat(cell.listEvents(RejectionsEnded.class)).isEmpty();
+    }
+
+    @Test
     void shouldRecordNoHoldIfTheHostSentNothing() {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.REJECT_ALL_REQUESTS, Release.PAST_TIMEOUTS));
         cell.enterGate(1, 0);

@@ -90,7 +90,8 @@ final class ActionCatalog {
             // UpgradeExperiments lists these.
             case UPGRADE_HOST, UPGRADE_OTHER_HOST, UPGRADE_ALL_HOSTS, CRASH_AND_UPGRADE_ALL_HOSTS -> false;
             // StoreErrorEnumerator lists these.
-            case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS, STOP_ALL_HOSTS -> false;
+            case REJECT_REQUEST, REJECT_NEXT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS, STOP_ALL_HOSTS ->
+                false;
             // FaultSequences adds these after another fault.
             case HOLD_STEP_ON_EVERY_HOST, SUBMIT_TO_OTHER_HOST -> false;
             // It is a scenario.

@@ -20,6 +20,7 @@ public enum ActionKind {
     LOSE_REPLIES("discard the services' next replies to the host"),
     DROP_NEXT_REQUESTS("drop the host's next request of each shape"),
     REJECT_REQUEST("answer it with a store error"),
+    REJECT_NEXT_REQUEST("answer the host's next request about its step with a store error"),
     REJECT_EQUAL_REQUESTS("answer each such request of the host with a store error"),
     REJECT_ALL_REQUESTS("answer every request of the host with a store error"),
     UPGRADE_HOST("upgrade the host"),

@@ -23,7 +23,11 @@ final class StoreErrorEnumerator {
         Stream<List<Injection>> errors =
                 streamErrors(manifest, trace).flatMap(error -> Stream.of(List.of(error), List.of(error, FINAL_STOP)));
         return Stream.concat(
-                Stream.of(Stream.of(List.of(FINAL_STOP)), errors, streamLaterTakeovers(manifest, trace))
+                Stream.of(
+                                Stream.of(List.of(FINAL_STOP)),
+                                streamRenewalErrors(manifest),
+                                errors,
+                                streamLaterTakeovers(manifest, trace))
                         .flatMap(sequences -> sequences)
                         .map(trace.base()::withInjections),
                 // An error excuses the repeat of an earlier step unless that step is settled, and none of another
@@ -33,6 +37,14 @@ final class StoreErrorEnumerator {
                                 .filter(error -> Enumerator.admitsPrecondition(
                                         WorkflowShape.TWO_STEPS, error.point(), precondition))
                                 .map(error -> new Experiment(WorkflowShape.TWO_STEPS, precondition, List.of(error)))));
+    }
+
+    /** A trace holds a gate only for the declared lease, and so misses the renewals of a much longer one. */
+    private static Stream<List<Injection>> streamRenewalErrors(Manifest manifest) {
+        return manifest.services().isEmpty() || !new ActionCatalog(manifest).isDisplacedByHold()
+                ? Stream.empty()
+                : Stream.of(
+                        List.of(new Injection(Point.atStep(Kind.GATE, 0), ActionKind.REJECT_NEXT_REQUEST, AT_ONCE)));
     }
 
     private static Stream<Injection> streamErrors(Manifest manifest, Trace trace) {

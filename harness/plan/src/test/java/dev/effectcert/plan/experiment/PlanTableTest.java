@@ -136,7 +136,7 @@ class PlanTableTest {
     private static String classifyAction(ActionKind action) {
         return switch (action) {
             case DELAY_MESSAGE, DROP_MESSAGE, DROP_NEXT_REQUESTS, LOSE_REPLIES, RACE_POLLS, STAGGER_POLLS -> "Message";
-            case REJECT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS -> "Store error";
+            case REJECT_REQUEST, REJECT_NEXT_REQUEST, REJECT_EQUAL_REQUESTS, REJECT_ALL_REQUESTS -> "Store error";
             case CRASH_HOST, STOP_HOST, STOP_HOST_BEFORE_ACK -> "Exit";
             case PAUSE_HOST,
                     PARTITION_HOST,

@@ -6,6 +6,8 @@ import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.ServiceExited;
+import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
@@ -126,7 +128,9 @@ record QuietWindow(RunHistory history, Closing closing) {
         return findActiveFault(agent, window)
                 .or(() -> findCanaryLapse(agent, window))
                 .or(() -> requiresHosts
-                        ? findUnreadyHost(agent, window).or(() -> findHungHost(agent, window, getCanaryLapse()))
+                        ? findUnreadyHost(agent, window)
+                                .or(() -> findUnreadyService(agent, window))
+                                .or(() -> findHungHost(agent, window, getCanaryLapse()))
                         : Optional.empty());
     }
 
@@ -183,6 +187,19 @@ record QuietWindow(RunHistory history, Closing closing) {
                 .filter(gap -> gap.getLengthNs() > lapseNs)
                 .findFirst()
                 .map(gap -> "no canary passed for " + Messages.formatDuration(gap.getLengthNs()));
+    }
+
+    private Optional<String> findUnreadyService(int agent, TimeRange window) {
+        List<Recorded<ServiceReady>> readiness = history.log().listEvents(ServiceReady.class, agent);
+        return history.log().listEvents(ServiceExited.class, agent).stream()
+                .filter(exit -> exit.timeNs() <= window.maxNs())
+                .filter(exit -> readiness.stream()
+                        .noneMatch(ready ->
+                                ready.event().service().equals(exit.event().service())
+                                        && ready.timeNs() >= exit.timeNs()
+                                        && ready.timeNs() <= window.minNs()))
+                .findFirst()
+                .map(exit -> "service " + exit.event().service() + " was down during the quiet window");
     }
 
     private Optional<String> findUnreadyHost(int agent, TimeRange window) {

@@ -23,14 +23,20 @@ public final class AttemptRules {
         HoldTimes times = new HoldTimes(cell.getPlan());
         SettlementPremise settlement = new SettlementPremise(cell, attempts);
         return attempts.stream()
-                .map(attempt -> attempt.status() != Status.LANDED
-                        ? attempt
-                        : new HoldPremise(times, new AttemptRecords(attempt))
-                                .findProblem()
-                                .or(() -> new TargetPremise(new AttemptRecords(attempt)).findProblem())
-                                .or(() -> settlement.findProblem(attempt))
-                                .map(problem -> attempt.withStatus(Status.PREMISE_NOT_MET, problem))
-                                .orElse(attempt))
+                .map(attempt -> attempt.status() == Status.LANDED ? checkPremises(attempt, times, settlement) : attempt)
                 .toList();
+    }
+
+    private static ExperimentAttempt checkPremises(
+            ExperimentAttempt attempt, HoldTimes times, SettlementPremise settlement) {
+        AttemptRecords records = new AttemptRecords(attempt);
+        SetupPremise setup = new SetupPremise(records);
+        return setup.findProblem()
+                .or(() -> new HoldPremise(times, records).findProblem())
+                .or(() -> new TargetPremise(records).findProblem())
+                .or(() -> settlement.findProblem(attempt))
+                .map(problem -> attempt.withStatus(Status.PREMISE_NOT_MET, problem))
+                .or(() -> setup.findInapplicability().map(cause -> attempt.withStatus(Status.INAPPLICABLE, cause)))
+                .orElse(attempt);
     }
 }

@@ -2,8 +2,8 @@ package dev.effectcert.verdict.experiment;
 
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
-import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
+import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionApplied;
 import dev.effectcert.evidence.event.ExperimentEvent.ActionReleased;
 import dev.effectcert.evidence.event.ExperimentEvent.PointReached;
@@ -16,13 +16,17 @@ import dev.effectcert.plan.RequiredHolds;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,7 +52,7 @@ record HoldPremise(HoldTimes times, AttemptRecords records) {
                 records.findProgress(ActionApplied.class, index).orElseThrow();
         return new Progress(
                 index,
-                records.findProgress(PointReached.class, index).orElseThrow().timeNs(),
+                records.getTimeNs(PointReached.class, index),
                 application.timeNs(),
                 records.findProgress(ActionReleased.class, index)
                         .orElse(application)
@@ -64,6 +68,10 @@ record HoldPremise(HoldTimes times, AttemptRecords records) {
                 injection.action() == ActionKind.CRASH_SYNCING_SERVICES ? Release.COMPLETION : injection.release();
         if (!isReleaseDue(release, holds, progress)) {
             return Optional.of("fault %d ended before its release was due".formatted(progress.index() + 1));
+        }
+        if (!hasActionFinished(injection.action(), progress) || !isBackgroundHeld(holds.ownerHold(), progress)) {
+            return Optional.of("the retries or the other workflows were not held for long enough after fault %d"
+                    .formatted(progress.index() + 1));
         }
         return isOwnerHeld(holds.ownerHold(), progress)
                 ? Optional.empty()
@@ -101,33 +109,56 @@ record HoldPremise(HoldTimes times, AttemptRecords records) {
         };
     }
 
+    /** These actions decide for themselves when they end. */
+    private boolean hasActionFinished(ActionKind action, Progress progress) {
+        return switch (action) {
+            case OCCUPY_WORKERS, SATURATE_HOST, HOLD_STEP_ON_EVERY_HOST ->
+                records.findLastOtherOpeningNs(progress.applicationNs()).stream()
+                        .anyMatch(openingNs -> progress.hasLasted(openingNs, times.getHoldTimeout()));
+            case EXHAUST_RETRIES, WITHHOLD_ALL_ACKS ->
+                progress.hasLasted(progress.releaseNs(), times.getHoldTimeout())
+                        || progress.releaseNs() - progress.pointNs()
+                                >= times.getTimings().redeliveryHorizon().toNanos()
+                        || hasReplacedSender();
+            default -> true;
+        };
+    }
+
+    /** Another execution of a step, or another sender of its effect, ends a series of retries. */
+    private boolean hasReplacedSender() {
+        Map<Integer, List<?>> firstSendersByStep = new HashMap<>();
+        BiPredicate<Integer, List<?>> isReplacement = (step, sender) -> records.isTestedStep(step)
+                && !firstSendersByStep.computeIfAbsent(step, _ -> sender).equals(sender);
+        return records.attempt().records().stream().anyMatch(record -> switch (record.event()) {
+            case Attempt sent -> isReplacement.test(sent.step(), List.of(sent.sender(), sent.executionId()));
+            case AttemptRefused sent -> isReplacement.test(sent.step(), List.of(sent.sender(), sent.executionId()));
+            default -> false;
+        });
+    }
+
+    /** The second workflows have live owners too. One that has had to give up its worker shows nothing. */
+    private boolean isBackgroundHeld(Duration ownerHold, Progress progress) {
+        return records.attempt().experiment().precondition() != Precondition.SECOND_WORKFLOW
+                || records.findLastOtherOpeningNs(progress.applicationNs()).stream()
+                        .allMatch(openingNs -> progress.hasLasted(openingNs, ownerHold));
+    }
+
     /** Of several executions at their gates, the latest is the owner. */
     private boolean isOwnerHeld(Duration ownerHold, Progress progress) {
         List<Recorded<GateEntered>> heldEntries = streamGateEntries()
                 .filter(entry ->
-                        entry.timeNs() <= progress.pointNs() && findOpeningNs(entry) > progress.applicationNs())
+                        entry.timeNs() <= progress.pointNs() && records.findOpeningNs(entry) > progress.applicationNs())
                 .toList();
         if (heldEntries.isEmpty()) {
             return true;
         }
         Recorded<GateEntered> owner = heldEntries.getLast();
-        long openingNs = findOpeningNs(owner);
+        long openingNs = records.findOpeningNs(owner);
         return progress.hasLasted(openingNs, ownerHold)
                 || hasSuccessor(progress.pointNs(), openingNs)
                 || records.streamEvents(HostExited.class)
                         .anyMatch(exit ->
                                 exit.event().sender().equals(owner.event().sender()));
-    }
-
-    /** An entry that was never held has no record of its opening. */
-    private long findOpeningNs(Recorded<GateEntered> entry) {
-        return records.streamEvents(GateOpened.class)
-                .filter(opening -> opening.timeNs() >= entry.timeNs()
-                        && opening.event().step() == entry.event().step()
-                        && opening.event().executionId().equals(entry.event().executionId()))
-                .findFirst()
-                .map(Recorded::timeNs)
-                .orElse(entry.timeNs());
     }
 
     /** Returns whether a step entered its gate again between {@code startNs} and {@code endNs}. */

@@ -27,8 +27,7 @@ record TargetPremise(AttemptRecords records) {
     }
 
     private boolean hasHitTarget(Injection injection, int index) {
-        long pointNs =
-                records.findProgress(PointReached.class, index).orElseThrow().timeNs();
+        long pointNs = records.getTimeNs(PointReached.class, index);
         return records.streamEvents(FaultStarted.class)
                 .filter(start -> start.timeNs() >= pointNs && start.event().member() != null)
                 .anyMatch(start ->

@@ -32,6 +32,7 @@ public sealed class TestedWorkflow permits TestedSchedule {
     private final BitSet stepsWithEffect = new BitSet();
     private final List<Gate> heldGates = new ArrayList<>();
     private final Stopwatch statusAge;
+    private final Stopwatch sinceLatestEffect;
     private @Nullable Submission submission;
     private @Nullable Submission dispatch;
     private @Nullable Submission signal;
@@ -56,6 +57,7 @@ public sealed class TestedWorkflow permits TestedSchedule {
                 shape.timeZone(),
                 shape.hasChild()));
         statusAge = new Stopwatch(cell.getRecorder());
+        sinceLatestEffect = new Stopwatch(cell.getRecorder());
     }
 
     public static TestedWorkflow create(Cell cell, HoldTimes times, WorkflowShape shape, boolean awaitsDispatch) {
@@ -88,7 +90,7 @@ public sealed class TestedWorkflow permits TestedSchedule {
         return declaration;
     }
 
-    /** Sends the start request, or repeats one that failed. Step 0 may need a dispatch to recover, so those go on until step 1 runs. */
+    /** Sends the start request, or repeats one that failed. Step 0 may need a dispatch to recover. */
     public void advanceSubmission(int firstHost, Duration dispatchInterval) {
         if (submission == null) {
             // The submitting host may store the workflow, so an owner must also be another one.
@@ -96,11 +98,22 @@ public sealed class TestedWorkflow permits TestedSchedule {
                     cell, awaitsDispatch ? FIRST_HOST : firstHost, host -> cell.submitWorkflow(declaration, host));
         }
         submission.retryIfFailed();
-        if (dispatch != null && enteredSteps.length() <= 1 && stepsWithEffect.length() <= 1 && !isCompleted()) {
+        if (dispatch != null && mayNeedDispatch()) {
             dispatch.repeatAfter(dispatchInterval);
         } else if (dispatch == null && awaitsDispatch && isAccepted()) {
             dispatch = new Submission(cell, firstHost, host -> cell.dispatchWorkflow(declaration, host));
         }
+    }
+
+    /**
+     * A queue can start step 1 from the body of step 0, so only the status shows that step 0 is complete. But while the later steps
+     * run, they must recover without a dispatch.
+     */
+    private boolean mayNeedDispatch() {
+        return !isCompleted()
+                && ((enteredSteps.length() <= 1 && stepsWithEffect.length() <= 1)
+                        || !stepsWithEffect.get(0)
+                        || (hasLastEffect() && sinceLatestEffect.hasReached(cell.getStallThreshold())));
     }
 
     /** Completes with whether {@code host} accepted the signal. */
@@ -179,6 +192,7 @@ public sealed class TestedWorkflow permits TestedSchedule {
     public boolean addEffect(int step) {
         boolean isFirst = !stepsWithEffect.get(step);
         stepsWithEffect.set(step);
+        sinceLatestEffect.restart();
         return isFirst;
     }
 
