@@ -45,7 +45,7 @@ class BudgetedSelectionTest {
     @Test
     void shouldSelectTheSameExperimentsInEveryProcess() {
         assertThat(Sha256.digestBytes(Json.encode(SELECTED)))
-                .isEqualTo("sha256:be7851196a81b60ce7965da0756f9096d43ced37e1796fc8df5c282b360a1e27");
+                .isEqualTo("sha256:134e82303a7681fbd85e48c97501618d80962ee53b1f185c824ae37b3a54d93c");
     }
 
     @Test

@@ -4,8 +4,10 @@ import static dev.effectcert.verdict.History.A;
 import static dev.effectcert.verdict.History.B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.FaultDeclared;
+import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.CellEvent.WorkflowDeclared;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.ClaimEvent.GateOpened;
@@ -48,7 +50,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /** An attempt whose actions were all applied lands only if the records show its premise too. */
 class PremiseTest {
@@ -143,6 +144,17 @@ class PremiseTest {
     void shouldNotLandBeforeTheStepIsSettled(Manifest manifest) {
         assertThat(applyAfter(startSecondStep(manifest), Runs.TAKEOVER_TIMEOUT.dividedBy(2)))
                 .isEqualTo(Status.PREMISE_NOT_MET);
+    }
+
+    @Test
+    void shouldFindAStepSettledThatHasNoGate() {
+        Script script = startSecondStep(LEASE);
+        script.history.removeEvents(
+                InCell.class,
+                record -> (record.event() instanceof GateEntered entry && entry.step() == 0)
+                        || record.event() instanceof GateOpened);
+
+        assertThat(applyAfter(script, script.times.getSettlementHold())).isEqualTo(Status.LANDED);
     }
 
     @Test

@@ -108,14 +108,14 @@ class ActionsTest {
     }
 
     @Test
-    void shouldDropEachShapeOfOwnerOnceWithinAHeartbeat() {
+    void shouldDropEachShapeOfOwnerOnceWithinHalfOfTheLongestLease() {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.DROP_NEXT_REQUESTS, Release.AT_ONCE));
         cell.enterGate(1, 0);
 
         assertThat(cell.sendRequest(0, "poll")).isEqualTo(Decision.PASS);
         assertThat(cell.sendRequest(1, "poll")).isEqualTo(Decision.RESET);
         assertThat(cell.sendRequest(1, "poll")).isEqualTo(Decision.PASS);
-        cell.advanceClock(2200);
+        cell.advanceClock(4950);
         assertThat(cell.sendRequest(1, "renew")).isEqualTo(Decision.RESET);
         cell.advanceClock(100);
         assertThat(cell.sendRequest(1, "complete")).isEqualTo(Decision.PASS);
@@ -228,6 +228,7 @@ class ActionsTest {
         FakeCell cell = new FakeCell(new Injection(Point.COMPLETION, ActionKind.DISPATCH_TO_RIVALS, Release.AT_ONCE));
         cell.enterGate(0, 0);
         cell.advanceClock(300);
+        cell.storeEffect(0, 0);
         cell.enterGate(1, 1);
         cell.advanceClock(2000);
 

@@ -5,6 +5,7 @@ import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordFilter;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -46,12 +47,13 @@ final class StepBatch {
         return StepRecords.assembleStep(history, recordsByStep, step, streamDependencies(step), streamDependents(step));
     }
 
-    /** Only the repeats of an effectively-once engine are judged by their neighbors. */
+    /** Only the repeats of an effectively-once engine, and the premises of its experiments, are judged by their neighbors. */
     private boolean needsNeighbors(int step) {
         Plan plan = history.plan();
         return plan.getManifest().guarantee() == Guarantee.EFFECTIVELY_ONCE
                 && step < plan.getStepCount()
-                && history.steps().getRecordCount(step) > 1;
+                && (history.steps().getRecordCount(step) > 1
+                        || plan.getWorkflowOfStep(step).purpose() == PlannedWorkflow.Purpose.SCENARIO);
     }
 
     private IntStream streamDependencies(int step) {
