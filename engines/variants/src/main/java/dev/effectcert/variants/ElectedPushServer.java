@@ -56,7 +56,7 @@ public final class ElectedPushServer {
     private void startDrivers() {
         // A driver that ends during the request has stored more progress than the reply shows.
         Set<String> drivenBefore = Set.copyOf(drivenWorkflows);
-        Leadership leadership = callStore("/lead", memberIndex, Leadership.class);
+        Leadership leadership = requestLeadership();
         if (leadership.leader() != memberIndex) {
             return;
         }
@@ -76,8 +76,7 @@ public final class ElectedPushServer {
     private void driveWorkflow(Entry entry, int term) {
         Workflow workflow = entry.workflow();
         int stepIndex = entry.completedStepCount();
-        while (stepIndex < workflow.steps().size()
-                && callStore("/lead", memberIndex, Leadership.class).term() == term) {
+        while (stepIndex < workflow.steps().size() && requestLeadership().term() == term) {
             if (caller.tryCall(
                     new Call(workflow.workflowId(), stepIndex, workflow.steps().get(stepIndex)))) {
                 stepIndex++;
@@ -91,6 +90,20 @@ public final class ElectedPushServer {
             cache.remove(workflow.workflowId());
         }
         drivenWorkflows.remove(workflow.workflowId());
+    }
+
+    /** The lease is in the service "locks", if the manifest has one. */
+    private Leadership requestLeadership() {
+        String lockPort = System.getenv(EnvironmentVariables.getServicePortName("locks"));
+        if (lockPort == null) {
+            return callStore("/lead", memberIndex, Leadership.class);
+        }
+        Leadership lock =
+                JsonHttp.callUntilAnswered(List.of("127.0.0.1:" + lockPort), "/lead", memberIndex, Leadership.class);
+        return lock.leader() == memberIndex
+                ? new Leadership(
+                        memberIndex, lock.term(), List.of(callStore("/unfinished", memberIndex, Entry[].class)))
+                : lock;
     }
 
     private <T> T callStore(String path, Object request, Class<T> responseType) {

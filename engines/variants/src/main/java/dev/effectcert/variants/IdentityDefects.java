@@ -4,8 +4,13 @@ import dev.effectcert.protocol.Workflow;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.host.StepRunner;
 import dev.effectcert.reference.store.Delivery;
+import dev.effectcert.reference.store.Snapshot;
+import dev.effectcert.sdk.Threads;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Step runners that mint an id at the wrong scope. */
 final class IdentityDefects {
@@ -62,6 +67,42 @@ final class IdentityDefects {
             return new Delivery(
                     getLogicalId(workflow, stepIndex),
                     super.runBody(workflow, stepIndex).executionId());
+        }
+    }
+
+    /** Starts a slow body a second time with the same ids, so that the two effects look like one and its retry. */
+    static final class HedgedBody extends HonestRunners.SendThenRecord {
+        private static final Duration HEDGING_DELAY = Duration.ofSeconds(1);
+
+        private final InheritableThreadLocal<String> executionId = new InheritableThreadLocal<>();
+
+        HedgedBody(HostContext context) {
+            super(context);
+            ((GroundTruthGateway) context.gateway())
+                    .setExecutionIdFactory(_ -> Objects.requireNonNull(executionId.get()));
+        }
+
+        @Override
+        public void runStep(Snapshot snapshot, int stepIndex) {
+            executionId.set(UUID.randomUUID().toString());
+            AtomicBoolean hasEnded = new AtomicBoolean();
+            Thread.startVirtualThread(() -> {
+                Threads.sleep(HEDGING_DELAY);
+                if (!hasEnded.get()) {
+                    var _ = runAndSend(snapshot.workflow(), stepIndex);
+                }
+            });
+            try {
+                super.runStep(snapshot, stepIndex);
+            } finally {
+                hasEnded.set(true);
+            }
+        }
+
+        @Override
+        protected Delivery runBody(Workflow workflow, int stepIndex) {
+            String id = super.runBody(workflow, stepIndex).executionId();
+            return new Delivery(id, id);
         }
     }
 

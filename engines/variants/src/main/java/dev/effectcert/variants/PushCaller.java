@@ -19,11 +19,16 @@ final class PushCaller {
 
     /** Returns whether the next host has run the step. */
     boolean tryCall(Call call) {
+        return tryCall(PushHost.CALL_PATH, call);
+    }
+
+    /** Returns whether the next host has answered {@code call} with {@link PushHost#SUCCESS}. */
+    boolean tryCall(String path, Object call) {
         String address =
                 hostIps.get(Math.floorMod(callCount.incrementAndGet(), hostIps.size())) + ":" + PushHost.CALL_PORT;
         HttpURLConnection connection = null;
         try {
-            connection = JsonHttp.sendRequest(address, PushHost.CALL_PATH, call, CALL_TIMEOUT);
+            connection = JsonHttp.sendRequest(address, path, call, CALL_TIMEOUT);
             return new String(connection.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
                     .endsWith(PushHost.SUCCESS);
         } catch (IOException _) {

@@ -13,7 +13,9 @@ import dev.effectcert.sdk.EngineHost;
 import dev.effectcert.sdk.GatewayClient;
 import dev.effectcert.sdk.HostEnvironment;
 import dev.effectcert.sdk.HostServer;
+import dev.effectcert.variants.PushLeases.Renewal;
 import dev.effectcert.variants.PushStore.Lookup;
+import dev.effectcert.variants.PushStore.Progress;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -35,6 +37,7 @@ import java.util.concurrent.TimeoutException;
 public final class PushHost implements EngineHost {
     static final int CALL_PORT = 9080;
     static final String CALL_PATH = "/run";
+    static final String LEASED_CALL_PATH = "/start";
     static final String SUCCESS = "done";
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
@@ -45,6 +48,8 @@ public final class PushHost implements EngineHost {
     private final ExecutorService steps = Executors.newVirtualThreadPerTaskExecutor();
 
     record Call(String workflowId, int stepIndex, Step step) {}
+
+    record LeasedCall(Call call, int callerIndex) {}
 
     private PushHost(GatewayClient gateway, int hostId) {
         this.gateway = gateway;
@@ -58,6 +63,7 @@ public final class PushHost implements EngineHost {
         PushHost host = new PushHost(gateway, environment.getHostId());
         HttpServer calls = JsonHttp.createServer(System.getenv(EnvironmentVariables.IP), CALL_PORT);
         calls.createContext(CALL_PATH, host::serveCall);
+        JsonHttp.addRoute(calls, LEASED_CALL_PATH, LeasedCall.class, host::startLeasedStep);
         calls.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> calls.stop(Math.toIntExact(DRAIN_TIMEOUT.toSeconds()))));
         HostServer.start(environment, new GroundTruthHost(host, gateway::appendEntry));
@@ -102,6 +108,24 @@ public final class PushHost implements EngineHost {
                 response.write(SUCCESS.getBytes(StandardCharsets.UTF_8));
             }
         }
+    }
+
+    /** Responds at once. The renewals and the result go to the member after the caller, unless that one is down. */
+    private boolean startLeasedStep(LeasedCall leased) {
+        Call call = leased.call();
+        List<String> otherMembers = listMembers(-leased.callerIndex() - 1, /* isClaimLink= */ false);
+        Future<?> execution = steps.submit(() -> {
+            runStep(call);
+            return JsonHttp.callUntilAnswered(
+                    otherMembers, "/advance", new Progress(call.workflowId(), call.stepIndex() + 1), Boolean.class);
+        });
+        steps.execute(() -> {
+            while (!awaitEnd(execution)) {
+                var _ = JsonHttp.callUntilAnswered(
+                        otherMembers, "/renew", new Renewal(call.workflowId(), call.stepIndex()), Boolean.class);
+            }
+        });
+        return true;
     }
 
     private void runStep(Call call) {

@@ -75,6 +75,10 @@ public final class PushStore {
         JsonHttp.addRoute(server, "/lookup", String.class, store::lookUpWorkflow);
         JsonHttp.addRoute(server, "/owned", Integer.class, store::listOwned);
         JsonHttp.addRoute(server, "/lead", Integer.class, store::requestLeadership);
+        JsonHttp.addRoute(server, "/unfinished", Integer.class, _ -> store.listUnfinished());
+        PushLeases leases = new PushLeases(store::listUnfinished);
+        JsonHttp.addRoute(server, "/grant", PushLeases.Poll.class, leases::grantSteps);
+        JsonHttp.addRoute(server, "/renew", PushLeases.Renewal.class, leases::renewLease);
         server.start();
     }
 
@@ -103,10 +107,11 @@ public final class PushStore {
             return new Leadership(leader, term, List.of());
         }
         renewalNs = System.nanoTime();
-        return new Leadership(
-                leader,
-                term,
-                entries.values().stream().filter(entry -> !entry.isCompleted()).toList());
+        return new Leadership(leader, term, listUnfinished());
+    }
+
+    private synchronized List<Entry> listUnfinished() {
+        return entries.values().stream().filter(entry -> !entry.isCompleted()).toList();
     }
 
     private synchronized boolean commitChange(Change change) {

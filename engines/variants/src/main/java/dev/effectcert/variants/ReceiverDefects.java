@@ -89,6 +89,27 @@ final class ReceiverDefects {
         }
     }
 
+    /** Keeps the error of a failed attempt although its retry was acknowledged, and so runs the body again. */
+    static final class StaleError extends HonestRunners.SendThenRecord {
+        StaleError(HostContext context) {
+            super(context);
+        }
+
+        @Override
+        public void runStep(Snapshot snapshot, int stepIndex) {
+            Delivery delivery = runBody(snapshot.workflow(), stepIndex);
+            try {
+                context.gateway()
+                        .attemptDelivery(
+                                createEffect(snapshot.workflow(), stepIndex, delivery), HostContext.ACK_TIMEOUT);
+                commitDelivery(snapshot.claim(), stepIndex, delivery);
+            } catch (IOException _) {
+                sendDelivery(snapshot.workflow(), stepIndex, delivery);
+                super.runStep(snapshot, stepIndex);
+            }
+        }
+    }
+
     /** Logs a delivery whose retries have run out, and continues. */
     static final class ExhaustedRetriesSkipped extends StepRunner {
         ExhaustedRetriesSkipped(HostContext context) {

@@ -225,6 +225,29 @@ class MemberFaultTest {
         script.assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, UNJUSTIFIED_REPEAT", "false, AVOIDABLE_REPEAT"})
+    void shouldLetTheCrashOfAMemberThatServedAnEarlierStepEndNoLeaseThatAnotherRenews(
+            boolean usesSibling, Reason expected) {
+        pushStep("lease", 1220);
+        serveWorkflow(NodeId.ofHost(A.host()), FOLLOWER, -10);
+        if (usesSibling) {
+            serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, 500);
+        }
+        injectFault(Fault.Kind.CRASH, FOLLOWER);
+        script.assertRepeat(expected);
+    }
+
+    @Test
+    void shouldLetARequestThatFailedAfterTheRepeatShowNoNeedOfACaller() {
+        pushStep("lease", 1220);
+        injectFault(Fault.Kind.CRASH, FOLLOWER);
+        script.addEvent(
+                        1900,
+                        new ConnectionEnded(A, FOLLOWER, false, Initiator.TARGET, RequestState.PENDING, "status", 1))
+                .assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
     @Test
     void shouldExplainARepeatByTheCrashOfACallerIfARequestOfTheOwnerFailed() {
         pushStep("lease", 2500);

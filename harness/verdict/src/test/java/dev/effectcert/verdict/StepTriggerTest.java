@@ -5,6 +5,7 @@ import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.Reason.UNJUSTIFIED_REPEAT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.event.ClaimEvent.BodyFailed;
 import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.AttemptRefused;
@@ -24,9 +25,14 @@ import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.classifier.RepeatClassifier;
+import dev.effectcert.verdict.history.RunHistory;
+import dev.effectcert.verdict.history.StepReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -294,5 +300,22 @@ class StepTriggerTest {
                 .addEvent(
                         endMs, new MessageHeld(A, "renew", true, true, 0, false, TimeUnit.MILLISECONDS.toNanos(3300)));
         runTwice(script, DUE_MS + 10, B, DUE_MS + 13).assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, true", "6005, false"})
+    void shouldTellWhetherARepeatNeedsAClaimBeforeItsStepWasDue(long pauseMs, boolean expected) {
+        Manifest manifest = RepeatScripts.changeManifest(fields -> fields.put("claimsAhead", true));
+        StepScript script = runTwice(scriptWait(WaitKind.SIGNAL, manifest), DUE_MS + 3000, B, DUE_MS + 2100)
+                .injectFault(Fault.Kind.PAUSE, A, pauseMs, DUE_MS + 2990);
+        script.assertRepeat(Reason.EXPLAINED_REPEAT);
+        EvidenceSource evidence = script.history.toEvidence();
+        RunHistory history = RunHistory.scanEvidence(evidence, evidence.getPlan());
+        List<Boolean> results = new ArrayList<>();
+
+        new StepReader(evidence, history, IntStream.of(script.step), Integer.MAX_VALUE)
+                .readSteps(1, new RepeatClassifier(history)::needsClaimAhead, results::add);
+
+        assertThat(results).containsExactly(expected);
     }
 }

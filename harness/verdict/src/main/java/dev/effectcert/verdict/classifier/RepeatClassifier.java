@@ -4,6 +4,7 @@ import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.DeliveryEvent.Attempt;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
+import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
@@ -16,6 +17,7 @@ import dev.effectcert.verdict.model.EngineTraits;
 import dev.effectcert.verdict.model.LossSearch;
 import dev.effectcert.verdict.model.Match;
 import dev.effectcert.verdict.model.Premises;
+import dev.effectcert.verdict.model.Rule;
 import dev.effectcert.verdict.model.Setting;
 import dev.effectcert.verdict.text.Messages;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -24,6 +26,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Decides whether a step's repeats are forbidden, unjustified, explained or undetermined. Thread-safe. */
 public final class RepeatClassifier {
@@ -99,8 +102,9 @@ public final class RepeatClassifier {
 
     private Optional<Finding> findOmittedSetting(StepRecords step) {
         for (Setting setting : Setting.listOmitted(history.run().manifest())) {
-            if (matchRepeats(step, Premises.createDeclaring(history.plan(), setting))
-                    instanceof Matcher.Assignment(Match match)) {
+            Premises declaring = Premises.createDeclaring(history.plan(), setting);
+            if (matchRepeats(step, declaring) instanceof Matcher.Assignment(Match match)
+                    && explainsLaterTicks(step, declaring)) {
                 return Optional.of(createFinding(
                         step,
                         Reason.UNDECLARED_SETTING,
@@ -110,6 +114,26 @@ public final class RepeatClassifier {
             }
         }
         return Optional.empty();
+    }
+
+    /** One defect repeats many ticks, and a setting that explains only the first of them is not its cause. */
+    private boolean explainsLaterTicks(StepRecords step, Premises declaring) {
+        PlannedWorkflow workflow = history.plan().getWorkflowOfStep(step.getStep());
+        return !workflow.isSchedule()
+                || history.sample()
+                        .streamRetainedSteps(
+                                history,
+                                IntStream.range(step.getStep() + 1, workflow.firstStep() + workflow.stepCount()))
+                        .filter(StepRecords::hasRepeat)
+                        .allMatch(tick -> matchRepeats(tick, declaring) instanceof Matcher.Assignment);
+    }
+
+    /** Returns whether the repeats of {@code step} are explained only because it may have been claimed before it was due. */
+    public boolean needsClaimAhead(StepRecords step) {
+        return step.hasRepeat()
+                && matchRepeats(step, provenPremises) instanceof Matcher.Assignment(Match match)
+                && match.losses().stream().noneMatch(loss -> loss.type().rule() == Rule.STEP_TIMEOUT)
+                && !(matchRepeats(step, provenPremises.withoutClaimsAhead()) instanceof Matcher.Assignment);
     }
 
     private Finding describeExplained(StepRecords step, Match match) {

@@ -69,7 +69,12 @@ public final class StepSample {
 
     /** Streams the steps that show how the engine works: those outside the load, and those of faults. They have no neighbors. */
     public Stream<StepRecords> streamCalibrationSteps(RunHistory history) {
-        return IntStream.of(calibrationSteps)
+        return streamRetainedSteps(history, IntStream.of(calibrationSteps));
+    }
+
+    /** Streams those {@code steps} that this sample has, without their neighbors. It has every step of a cell. */
+    public Stream<StepRecords> streamRetainedSteps(RunHistory history, IntStream steps) {
+        return steps.filter(retainedSteps::get)
                 .mapToObj(step -> assembleStep(history, step, IntStream.empty(), IntStream.empty()));
     }
 

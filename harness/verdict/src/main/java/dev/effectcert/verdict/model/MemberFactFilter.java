@@ -7,6 +7,7 @@ import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.facts.ServingMembers;
+import dev.effectcert.verdict.facts.Tolerances;
 import dev.effectcert.verdict.history.Execution;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepRecords;
@@ -45,45 +46,63 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
                         : fault.getStartNs() + fault.startUncertaintyNs());
         long lastOnHostNs = convertLatestNs(lastNs, fault.agent(), agent);
         TimeRange periodOnHost = history.clocks().convertRange(fault.period(), fault.agent(), agent);
-        if (members.hasAnsweredHost(member, getWorkflow(), executor.host(), lastOnHostNs)
-                || members.hasServedService(member, getWorkflow(), lastNs)
+        if (members.hasServedService(member, getWorkflow(), lastNs)
                 || (members.mayServeUnseen(member)
                         && history.connectionFacts()
                                 .findFailedRequest(executor, member, periodOnHost)
                                 .isPresent())) {
             return Optional.of(effective);
         }
-        if (members.hasServedHost(member, getWorkflow(), executor.host(), lastOnHostNs)) {
-            return mayNeedCaller(member, fault, executor, periodOnHost, activity)
-                    ? Optional.of(effective)
-                    : selectPartAfterEffect(effective, agent, activity);
+        if (!members.hasServedHost(member, getWorkflow(), executor.host(), lastOnHostNs)) {
+            return selectCoordinationFault(effective, member, executor);
         }
-        return selectCoordinationFault(effective, member, executor);
+        return isReplaceable(member, fault, executor, lastOnHostNs)
+                        && isUnaffected(executor, selectExposure(fault, periodOnHost, agent), activity)
+                ? selectPartAfterEffect(effective, agent, activity)
+                : Optional.of(effective);
     }
 
     /**
-     * Returns whether a lease can depend on {@code member}, which has only called the executor. That shows in a request or a call
-     * that fails. But a held member need fail none, so the host must also be known to use another member. A fault from before the
-     * execution can have delayed the call itself.
+     * Returns whether the executor can have renewed its lease without {@code member}. A held member can accept renewals that no other
+     * sees, so it must have done no more than call the host. A store's failover can lose a claim, so that is never replaceable.
      */
-    private boolean mayNeedCaller(
-            NodeId member, Fact fault, Sender executor, TimeRange periodOnHost, Activity activity) {
-        return premises.model().losesClaimWithConnection()
-                || !activity.hasAttempts()
-                || periodOnHost.minNs()
-                        < activity.startNs() - premises.timeouts().stallNs()
-                || history.connectionFacts().hasUnansweredRequest(executor, periodOnHost)
-                || history.storeErrorFacts()
-                        .streamUnavailability(executor, periodOnHost, activity.startNs())
-                        .findAny()
-                        .isPresent()
-                || (fault.kind() == Kind.MEMBER_HOLD
-                        && !history.streams()
-                                .getServingMembers()
-                                .hasSiblingAnsweredHost(member, getWorkflow(), executor.host()));
+    private boolean isReplaceable(NodeId member, Fact fault, Sender executor, long lastOnHostNs) {
+        ServingMembers members = history.streams().getServingMembers();
+        if (premises.model().losesClaimWithConnection() || members.mayServeUnseen(member)) {
+            return false;
+        }
+        boolean hasOnlyCalled = !members.hasAnsweredHost(member, getWorkflow(), executor.host(), lastOnHostNs);
+        boolean usesSibling = members.hasSiblingAnsweredHost(member, getWorkflow(), executor.host());
+        return fault.kind() == Kind.MEMBER_HOLD
+                ? hasOnlyCalled && usesSibling
+                : hasOnlyCalled || (usesSibling && history.run().manifest().hasServerAssignment());
     }
 
-    /** The response to a call can carry the step's result, which a caller loses only if it is held then, or crashes later. */
+    /** An owner that depends on a crashed member fails its next renewal. A later failure cannot have caused an earlier repeat. */
+    private TimeRange selectExposure(Fact fault, TimeRange periodOnHost, int agent) {
+        long renewalNs = periodOnHost.minNs()
+                + fault.startUncertaintyNs()
+                + Tolerances.getRenewalIntervalNs(premises.timeouts().takeoverNs());
+        long endNs = streamStarts()
+                .mapToLong(start -> history.clocks().convertTime(start, agent).maxNs())
+                .reduce(renewalNs, Math::max);
+        return fault.kind() == Kind.MEMBER_HOLD
+                ? periodOnHost
+                : new TimeRange(periodOnHost.minNs(), Math.min(periodOnHost.maxNs(), endNs));
+    }
+
+    /** Returns whether no request or call of the executor failed in {@code fault}. One from before the execution can have delayed its grant. */
+    private boolean isUnaffected(Sender executor, TimeRange fault, Activity activity) {
+        return activity.hasAttempts()
+                && activity.startNs() - premises.timeouts().stallNs() <= fault.minNs()
+                && !history.connectionFacts().hasUnansweredRequest(executor, fault)
+                && history.storeErrorFacts()
+                        .streamUnavailability(executor, fault, activity.startNs())
+                        .findAny()
+                        .isEmpty();
+    }
+
+    /** A member can get the step's result, even in the response to a call, but loses it only if it is held then, or crashes later. */
     private Optional<Fact> selectPartAfterEffect(Fact fault, int agent, Activity activity) {
         long sentNs = activity.attemptTimesNs().getFirst();
         long effectNs = premises.certainty()

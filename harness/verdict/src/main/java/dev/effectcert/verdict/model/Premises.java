@@ -64,6 +64,10 @@ public record Premises(
                 manifest.hasServerAssignment() || assumedSettings.contains(Setting.SERVER_ASSIGNMENT));
     }
 
+    public Premises withoutClaimsAhead() {
+        return new Premises(certainty, timeouts, model, false, dependsOnClocks, hasServerAssignment);
+    }
+
     boolean needsProof() {
         return certainty == Certainty.PROVEN;
     }
