@@ -18,9 +18,11 @@ import dev.effectcert.protocol.config.YamlFiles;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,8 +59,10 @@ public final class SubmitCommand extends ClientCommand {
     @Option(
             names = "--idempotency-key",
             paramLabel = "KEY",
-            description = "Submissions with one key queue one run. Default: a new key.")
-    String idempotencyKey = UUID.randomUUID().toString();
+            description =
+                    "Submissions with one key queue one run. Default: a new key, which --output keeps until the run ends.")
+    @Nullable
+    String idempotencyKey;
 
     @Option(names = "--wait", description = "Follows the run, and its reruns, to the verdict.")
     boolean shouldWait;
@@ -107,17 +111,25 @@ public final class SubmitCommand extends ClientCommand {
         Build build = uploadBuild(client, engine);
         String previousBuildId =
                 upgradeFrom == null ? null : uploadBuild(client, upgradeFrom).buildId();
-        try (var _ = outputDirectory == null ? null : OutputDirectories.claimDirectory(outputDirectory)) {
+        Function<@Nullable String, RunRequest> requests = key -> new RunRequest(
+                build.buildId(), profileYaml == null ? profile : null, profileYaml, seed, key, previousBuildId);
+        if (outputDirectory == null) {
             return submitRun(
                     client,
                     build,
-                    new RunRequest(
-                            build.buildId(),
-                            profileYaml == null ? profile : null,
-                            profileYaml,
-                            seed,
-                            idempotencyKey,
-                            previousBuildId));
+                    requests.apply(
+                            idempotencyKey != null
+                                    ? idempotencyKey
+                                    : UUID.randomUUID().toString()));
+        }
+        try (FileChannel marker = OutputDirectories.claimDirectory(outputDirectory)) {
+            PendingSubmission pending = new PendingSubmission(marker);
+            int exitCode = submitRun(
+                    client,
+                    build,
+                    requests.apply(idempotencyKey != null ? idempotencyKey : pending.deriveKey(requests.apply(null))));
+            pending.finishSubmission();
+            return exitCode;
         }
     }
 

@@ -5,7 +5,6 @@ import dev.effectcert.lab.archive.BuildDigest;
 import dev.effectcert.lab.archive.ScratchDirectory;
 import dev.effectcert.lab.client.LabClient;
 import dev.effectcert.protocol.InvalidInputException;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -26,7 +25,7 @@ public final class OutputDirectories {
      * Creates {@code directory}, or adopts one that is empty apart from what an interrupted command left. Another caller
      * is refused until the result is closed.
      */
-    public static Closeable claimDirectory(Path directory) throws IOException {
+    public static FileChannel claimDirectory(Path directory) throws IOException {
         try {
             FileSync.createDirectories(directory);
             requireNoResults(directory);
@@ -49,7 +48,10 @@ public final class OutputDirectories {
     /** Refuses another caller until the result is closed, whatever {@code directory} holds. */
     public static FileChannel lockMarker(Path directory) throws IOException {
         FileChannel marker = FileChannel.open(
-                directory.resolve(BuildDigest.OUTPUT_MARKER_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                directory.resolve(BuildDigest.OUTPUT_MARKER_FILE),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE);
         try {
             if (marker.tryLock() == null) {
                 throw new InvalidInputException("--output: " + directory + " is in use by another command");
