@@ -87,9 +87,17 @@ public final class TeamRuns {
     }
 
     private Set<String> findFailedBuilds(List<RunRecord> runs) {
-        Set<String> digests = runs.stream().map(TeamRuns::getBuildDigest).collect(Collectors.toSet());
+        Set<String> failedDigests = listFailedDigests();
+        return runs.stream()
+                .map(TeamRuns::getBuildDigest)
+                .filter(failedDigests::contains)
+                .collect(Collectors.toSet());
+    }
+
+    /** A violation is a fact about the build, whoever submitted it. A team learns it only of a build that it has submitted too. */
+    private Set<String> listFailedDigests() {
         return store.listRuns()
-                .filter(run -> digests.contains(getBuildDigest(run)) && isVisible(run) && hasFailed(run))
+                .filter(TeamRuns::hasFailed)
                 .map(TeamRuns::getBuildDigest)
                 .collect(Collectors.toSet());
     }
@@ -110,7 +118,7 @@ public final class TeamRuns {
                         runs.stream().limit(RunQuery.DEFAULT_LIMIT), failedRuns.limit(RunQuery.DEFAULT_LIMIT))
                 .distinct()
                 .toList();
-        BuildSummary summary = summarizeBuild(runs);
+        BuildSummary summary = summarizeBuild(runs, listFailedDigests());
         return new BuildHistory(
                 buildDigest,
                 summary.outcome(),
@@ -122,6 +130,7 @@ public final class TeamRuns {
 
     /** Lists the newest builds that match {@code query}. */
     public List<BuildSummary> listBuilds(BuildQuery query) {
+        Set<String> failedDigests = listFailedDigests();
         return store
                 .listRunsBefore(null)
                 .filter(this::isVisible)
@@ -130,7 +139,7 @@ public final class TeamRuns {
                 .stream()
                 .filter(runs -> runs.stream()
                         .anyMatch(run -> matchesSearch(run.spec().submission(), Objects.toString(query.search(), ""))))
-                .map(TeamRuns::summarizeBuild)
+                .map(runs -> summarizeBuild(runs, failedDigests))
                 .filter(build -> query.certified() == null || query.certified() == build.certified())
                 .limit(RunQuery.DEFAULT_LIMIT)
                 .toList();
@@ -148,14 +157,15 @@ public final class TeamRuns {
     }
 
     /** {@code runs} are newest first. An upgrade has outdated a pass that has a rerun or older rules. */
-    static BuildSummary summarizeBuild(List<RunRecord> runs) {
-        Outcome outcome = runs.stream()
+    static BuildSummary summarizeBuild(List<RunRecord> runs, Set<String> failedDigests) {
+        Outcome ownOutcome = runs.stream()
                 // The runner_blocked of a cancelled run says nothing about the build or the lab.
                 .filter(run -> hasFailed(run) || !(run.cancelRequested() && run.getOutcome() == Outcome.RUNNER_BLOCKED))
                 .map(run -> hasFailed(run) ? Outcome.FAIL : run.getOutcome())
                 .filter(Objects::nonNull)
                 .min(Comparator.comparingInt(OUTCOME_PRECEDENCE::indexOf))
                 .orElse(null);
+        Outcome outcome = failedDigests.contains(getBuildDigest(runs.getFirst())) ? Outcome.FAIL : ownOutcome;
         boolean hasCertificate = runs.stream()
                 .filter(run -> run.getState() == RunState.FINISHED)
                 .map(run -> Objects.requireNonNull(run.completion()))

@@ -15,6 +15,7 @@ import dev.effectcert.verdict.Verdict;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TeamRunsTest {
@@ -49,7 +50,16 @@ class TeamRunsTest {
         RunRecord restored = run.withCompletion(
                 run.archives().reports(), run.completion().withOtherVerdict(Outcome.FAIL, "receipt"));
 
-        assertThat(TeamRuns.summarizeBuild(List.of(CERTIFYING_PASS, restored)))
+        assertThat(TeamRuns.summarizeBuild(List.of(CERTIFYING_PASS, restored), Set.of()))
+                .returns(Outcome.FAIL, BuildSummary::outcome)
+                .returns(false, BuildSummary::certified);
+    }
+
+    @Test
+    void shouldNotCertifyBuildThatFailedForAnotherTeam() {
+        Set<String> failedDigests = Set.of(CERTIFYING_PASS.spec().submission().buildDigest());
+
+        assertThat(TeamRuns.summarizeBuild(List.of(CERTIFYING_PASS), failedDigests))
                 .returns(Outcome.FAIL, BuildSummary::outcome)
                 .returns(false, BuildSummary::certified);
     }
@@ -58,10 +68,10 @@ class TeamRunsTest {
     void shouldGiveBuildNoOutcomeForCancelledRunUnlessItFailed() {
         RunRecord cancelled = createRunningRun().withCancellation("admin");
 
-        assertThat(TeamRuns.summarizeBuild(List.of(finishRun(cancelled, Outcome.RUNNER_BLOCKED, true, null)))
+        assertThat(TeamRuns.summarizeBuild(List.of(finishRun(cancelled, Outcome.RUNNER_BLOCKED, true, null)), Set.of())
                         .outcome())
                 .isNull();
-        assertThat(TeamRuns.summarizeBuild(List.of(finishRun(cancelled, Outcome.FAIL, true, null)))
+        assertThat(TeamRuns.summarizeBuild(List.of(finishRun(cancelled, Outcome.FAIL, true, null)), Set.of())
                         .outcome())
                 .isEqualTo(Outcome.FAIL);
     }
@@ -75,7 +85,7 @@ class TeamRunsTest {
     }
 
     private static boolean isCertified(RunRecord... runs) {
-        return TeamRuns.summarizeBuild(List.of(runs)).certified();
+        return TeamRuns.summarizeBuild(List.of(runs), Set.of()).certified();
     }
 
     private static RunRecord createRun(Outcome outcome, boolean isCertifying, String rerunId) {
