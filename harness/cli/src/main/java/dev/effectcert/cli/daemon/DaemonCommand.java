@@ -44,7 +44,7 @@ public abstract sealed class DaemonCommand implements Callable<Integer> {
         void runDaemon(LabFile lab) throws IOException, InterruptedException {
             // The kernel splits this between the processors, so on each the agent outweighs a host.
             SessionWeight.raiseWeight(2 * Runtime.getRuntime().availableProcessors());
-            AgentDaemon.runDaemon(lab, name);
+            AgentDaemon.runDaemon(lab, name, Installation.getVersion());
         }
     }
 

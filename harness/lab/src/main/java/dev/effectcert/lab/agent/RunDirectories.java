@@ -20,6 +20,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -50,18 +51,32 @@ public final class RunDirectories implements AutoCloseable {
     public record InstallRequest(
             String runId, Build build, @Nullable Build previousBuild, Duration outageTimeout) {}
 
-    /** {@code buildDirectory} is null while the installation is in progress. */
-    public record InstallResponse(@Nullable String buildDirectory) {}
+    /** {@code buildDirectory} is null while the installation is in progress, and the agent's {@code harnessVersion} before version 0.6.0. */
+    public record InstallResponse(
+            @Nullable String buildDirectory, @Nullable String harnessVersion) {
+        /** Every task follows an installation, so no agent of another version gets one, whatever its last health was. */
+        public Optional<String> findBuildDirectory(String expectedVersion) {
+            if (!expectedVersion.equals(harnessVersion)) {
+                throw new HttpStatusException(
+                        409,
+                        "it has harnessVersion %s, but the coordinator has %s"
+                                .formatted(harnessVersion, expectedVersion));
+            }
+            return Optional.ofNullable(buildDirectory);
+        }
+    }
 
     private record Installer(ExecutorService executor, Future<Path> directory) {}
 
     private final Path buildsDirectory;
     private final Path runsDirectory;
     private final ArchiveStore archives;
+    private final String harnessVersion;
     private final Map<String, Installer> installers = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> installedFiles = new ConcurrentHashMap<>();
 
-    public RunDirectories(Path dataDirectory, ArchiveStore archives) throws IOException {
+    public RunDirectories(Path dataDirectory, ArchiveStore archives, String harnessVersion) throws IOException {
+        this.harnessVersion = harnessVersion;
         this.archives = archives;
         runsDirectory = Files.createDirectories(dataDirectory.resolve("runs"));
         buildsDirectory = Files.createDirectories(
@@ -120,12 +135,14 @@ public final class RunDirectories implements AutoCloseable {
             return new Installer(executor, executor.submit(() -> installBuild(request)));
         });
         try {
-            return new InstallResponse(installer
-                    .directory()
-                    .get(POLL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .toString());
+            return new InstallResponse(
+                    installer
+                            .directory()
+                            .get(POLL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                            .toString(),
+                    harnessVersion);
         } catch (TimeoutException | InterruptedException _) {
-            return new InstallResponse(null);
+            return new InstallResponse(null, harnessVersion);
         } catch (ExecutionException e) {
             // A later task tries again.
             installers.remove(request.runId(), installer);

@@ -67,7 +67,7 @@ public final class ActiveLab implements AutoCloseable {
         recordPublications(store, setup.registry());
         AgentHealth agentHealth = new AgentHealth();
         TaskCoordinator tasks = new TaskCoordinator(context, agentHealth::limitCapacity);
-        NodeMonitor nodes = new NodeMonitor(setup.config(), tasks, store, agentHealth);
+        NodeMonitor nodes = new NodeMonitor(setup.config(), setup.harnessVersion(), tasks, store, agentHealth);
         lab = new LabContext(
                 setup.config(),
                 setup.harnessVersion(),

@@ -102,8 +102,8 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
                 build,
                 lab.builds().findPreviousBuild(spec).orElse(null),
                 lab.coordinator().outageTimeout());
-        return Optional.ofNullable(client.callEndpoint(agent, RunDirectories.INSTALL_BUILD, request, CALL_TIMEOUT)
-                .buildDirectory());
+        return client.callEndpoint(agent, RunDirectories.INSTALL_BUILD, request, CALL_TIMEOUT)
+                .findBuildDirectory(lab.harnessVersion());
     }
 
     @Override

@@ -50,6 +50,7 @@ final class NodeMonitor implements AutoCloseable {
     private static final int ASSUMED_CORE_COUNT = 32;
 
     private final LabConfig config;
+    private final String harnessVersion;
     private final RunStore store;
     private final JsonClient client;
     private final Map<String, NodeHealth> reports = new ConcurrentHashMap<>();
@@ -63,8 +64,14 @@ final class NodeMonitor implements AutoCloseable {
     private final Map<String, PeriodicTask> tasksByName = new HashMap<>();
     private boolean isClosed;
 
-    NodeMonitor(LabConfig config, TaskCoordinator coordinator, RunStore store, AgentHealth agentHealth) {
+    NodeMonitor(
+            LabConfig config,
+            String harnessVersion,
+            TaskCoordinator coordinator,
+            RunStore store,
+            AgentHealth agentHealth) {
         this.config = config;
+        this.harnessVersion = harnessVersion;
         this.store = store;
         this.coordinator = coordinator;
         this.agentHealth = agentHealth;
@@ -255,7 +262,8 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private void pollNode(NodeConfig node) {
-        NodeHealth health = checkWitnessAccess(requestHealth(client, node, POLL_TIMEOUT));
+        NodeHealth health =
+                checkWitnessAccess(requestHealth(client, node, POLL_TIMEOUT).checkVersion(harnessVersion));
         NodeHealth previous = reports.put(node.name(), health);
         if (previous == null || previous.healthy() != health.healthy()) {
             LOG.info("Node {} is {}", node.name(), health.state());

@@ -40,7 +40,8 @@ public final class AgentDaemon {
     private AgentDaemon() {}
 
     /** Serves until the thread is interrupted. */
-    public static void runDaemon(LabFile lab, String name) throws IOException, InterruptedException {
+    public static void runDaemon(LabFile lab, String name, String harnessVersion)
+            throws IOException, InterruptedException {
         NodeConfig.Agent node = lab.selectNode(lab.config().agents(), name);
         FileDescriptors.measureProcess().requireCapacity(name, Objects.requireNonNullElse(node.maxHosts(), 1));
         Path directory = lab.getDataDirectory(node);
@@ -50,7 +51,7 @@ public final class AgentDaemon {
         Vertx vertx = VertxRuntime.createVertx(EVENT_LOOP_COUNT);
         try (ArchiveStore archives =
                         new ArchiveStore(vertx, credentials, lab.config().listRegistryMembers());
-                RunDirectories runs = new RunDirectories(directory, archives);
+                RunDirectories runs = new RunDirectories(directory, archives, harnessVersion);
                 AgentServer server = new AgentServer(
                         vertx,
                         credentials,
@@ -72,7 +73,7 @@ public final class AgentDaemon {
             NodeEndpoints.addRoutes(
                     server.getServer(),
                     credentials,
-                    () -> disk.describeHealth(true, "ready", describeAgent(capacity, runs, probes)),
+                    () -> disk.describeHealth(true, "ready", describeAgent(capacity, runs, probes, harnessVersion)),
                     meters -> Gauge.builder(
                                     "effectcert.agent.runs",
                                     () -> runs.listRunIds().size())
@@ -82,12 +83,14 @@ public final class AgentDaemon {
         }
     }
 
-    private static NodeHealth.AgentDetails describeAgent(Capacity capacity, RunDirectories runs, WitnessProbes probes) {
+    private static NodeHealth.AgentDetails describeAgent(
+            Capacity capacity, RunDirectories runs, WitnessProbes probes, String harnessVersion) {
         return new NodeHealth.AgentDetails(
                 capacity,
                 Runtime.getRuntime().availableProcessors(),
                 runs.listRunIds(),
-                probes.listUnreachableWitnesses());
+                probes.listUnreachableWitnesses(),
+                harnessVersion);
     }
 
     private static Capacity chooseCapacity(NodeConfig.Agent node) {

@@ -24,14 +24,26 @@ public record NodeHealth(
     static final String DISK_FULL = "disk-full";
     public static final long MIN_FREE_DISK_BYTES = 256 << 20;
 
-    /** {@code runIds} are the runs that have files on the agent. */
+    /**
+     * @param runIds the runs that have files on the agent
+     * @param harnessVersion null before version 0.6.0
+     */
     public record AgentDetails(
             Capacity capacity,
             int coreCount,
             Set<String> runIds,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-            Set<Address> unreachableWitnesses) {}
+            Set<Address> unreachableWitnesses,
+
+            @Nullable String harnessVersion) {}
+
+    /** An agent of another version would record evidence that the coordinator signs as its own version's. */
+    public NodeHealth checkVersion(String expectedVersion) {
+        return agent == null || expectedVersion.equals(agent.harnessVersion())
+                ? this
+                : new NodeHealth(false, "version-mismatch", freeDiskBytes, null);
+    }
 
     /** Returns the given health, unless the disk of {@code dataDirectory} is nearly full. */
     public static NodeHealth checkDisk(

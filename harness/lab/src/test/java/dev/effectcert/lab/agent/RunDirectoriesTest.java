@@ -1,6 +1,7 @@
 package dev.effectcert.lab.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,5 +28,13 @@ class RunDirectoriesTest {
         assertThat(directory.resolve("run")).doesNotExist();
         assertThat(Files.getPosixFilePermissions(directory.resolve("outside/file")))
                 .isEqualTo(PosixFilePermissions.fromString("r--------"));
+    }
+
+    @Test
+    void shouldNotUseTheInstallationOfAnotherVersion() {
+        assertThat(new RunDirectories.InstallResponse("build", "0.6.0").findBuildDirectory("0.6.0"))
+                .contains("build");
+        assertThatThrownBy(() -> new RunDirectories.InstallResponse("build", null).findBuildDirectory("0.6.0"))
+                .hasMessageContaining("but the coordinator has 0.6.0");
     }
 }

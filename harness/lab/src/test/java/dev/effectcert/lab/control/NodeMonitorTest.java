@@ -1,6 +1,7 @@
 package dev.effectcert.lab.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.effectcert.coordinator.CoordinatorContext;
 import dev.effectcert.coordinator.TaskCoordinator;
@@ -9,16 +10,20 @@ import dev.effectcert.lab.api.NodeStatus;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
+import dev.effectcert.lab.node.NodeEndpoints;
+import dev.effectcert.lab.node.NodeHealth;
 import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RegistryFixture;
 import dev.effectcert.lab.queue.RunStore;
 import dev.effectcert.transport.Address;
+import dev.effectcert.transport.JsonServer;
 import dev.effectcert.transport.PortReservation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +55,7 @@ class NodeMonitorTest extends RegistryFixture {
         try (TaskCoordinator tasks = new TaskCoordinator(
                         new CoordinatorContext(vertx, credentials, registry, 1, Duration.ofMinutes(1), null),
                         (_, offered) -> offered);
-                NodeMonitor monitor = new NodeMonitor(config, tasks, runs, new AgentHealth())) {
+                NodeMonitor monitor = new NodeMonitor(config, "0.6.0", tasks, runs, new AgentHealth())) {
             assertThat(monitor.listNodes())
                     .filteredOn(node -> node.name().equals("cells"))
                     .extracting(NodeStatus::used)
@@ -78,6 +83,18 @@ class NodeMonitorTest extends RegistryFixture {
             assertThat(monitor.listNodes())
                     .extracting(NodeStatus::name)
                     .containsExactly("w0", "w1", "w2", "cells", "new");
+
+            JsonServer outdatedAgent = addResource(new JsonServer(vertx, credentials, newAgent.address()));
+            NodeHealth.AgentDetails details =
+                    new NodeHealth.AgentDetails(new Capacity(8, 1), 1, Set.of(), Set.of(), null);
+            NodeEndpoints.addRoutes(
+                    outdatedAgent, credentials, () -> new NodeHealth(true, "ready", 1, details), _ -> {});
+            outdatedAgent.start();
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !monitor.getHealth(newAgent).state().equals("unreachable"));
+            assertThat(monitor.getHealth(newAgent))
+                    .returns("version-mismatch", NodeHealth::state)
+                    .returns(false, NodeHealth::healthy);
         }
     }
 }
