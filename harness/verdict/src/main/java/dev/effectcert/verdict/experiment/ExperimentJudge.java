@@ -97,7 +97,12 @@ public final class ExperimentJudge {
                 .toList();
         return Stream.concat(
                 SessionTimeoutChecker.checkDeclaration(manifest, landedScenarios).stream(),
-                ClaimsAheadChecker.checkDeclaration(manifest, landedScenarios).stream());
+                ClaimsAheadChecker.checkDeclaration(
+                        manifest,
+                        landedScenarios,
+                        kind -> cells.stream()
+                                .anyMatch(cell -> ClaimsAheadChecker.needsClaimAhead(cell.getCell(), kind)))
+                        .stream());
     }
 
     private static SortedMap<String, ExperimentResult> collectResults(

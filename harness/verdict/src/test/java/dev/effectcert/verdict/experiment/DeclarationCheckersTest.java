@@ -44,7 +44,7 @@ class DeclarationCheckersTest {
             guarantee: effectively-once
             ownership: connection
             claimsAhead: true
-            capabilities: [timers]
+            capabilities: [timers, signals]
             timings: {takeoverTimeout: 2s, sessionTimeout: 3s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 3s}
             host: {command: [host]}
             services: [{name: store, command: [store]}]
@@ -96,7 +96,23 @@ class DeclarationCheckersTest {
         attempts.addAll(createWaits(ClaimsAheadScenarios.createLoss(manifest, WaitKind.LONG_TIMER), lossDelaysMs));
         attempts.addAll(createWaits(ClaimsAheadScenarios.createControl(WaitKind.LONG_TIMER), controlDelaysMs));
 
-        assertThat(ClaimsAheadChecker.checkDeclaration(manifest, attempts)
+        assertThat(ClaimsAheadChecker.checkDeclaration(manifest, attempts, _ -> false)
+                        .map(Finding::reason)
+                        .orElse(null))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LONG_TIMER,", "SIGNAL, CLAIMS_AHEAD_NOT_OBSERVED"})
+    void shouldConfirmAClaimAheadOnlyForTheKindOfWaitThatShowsIt(WaitKind neededKind, Reason expected) {
+        List<ExperimentAttempt> attempts = new ArrayList<>();
+        for (WaitKind kind : List.of(WaitKind.LONG_TIMER, WaitKind.SIGNAL)) {
+            attempts.addAll(createWaits(
+                    ClaimsAheadScenarios.createLoss(manifest, kind), kind == WaitKind.SIGNAL ? "260" : "2000"));
+            attempts.addAll(createWaits(ClaimsAheadScenarios.createControl(kind), "250"));
+        }
+
+        assertThat(ClaimsAheadChecker.checkDeclaration(manifest, attempts, neededKind::equals)
                         .map(Finding::reason)
                         .orElse(null))
                 .isEqualTo(expected);
