@@ -5,11 +5,13 @@ import static dev.effectcert.verdict.History.B;
 import static dev.effectcert.verdict.History.RESTARTED_A;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.protocol.manifest.Guarantee;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,20 @@ class SurvivalCoverageTest {
         startSingle(cell).endExperiment();
 
         assertThat(history.judgeReasons()).isEmpty();
+    }
+
+    @Test
+    void shouldNeedTheDispatchOfATraceToSurviveOnlyIfItIsAlsoAPlannedExperiment() {
+        cell.startExperiment(Trace.DISPATCHED_WORKFLOW)
+                .applyAction(0, new Dispatched(cell.getStep(), 0, 1, -1))
+                .sendEffect(B, "first")
+                .endExperiment();
+        restartHost(/* isRequested= */ true);
+        startSingle(cell).endExperiment();
+        assertThat(history.judgeReasons()).isEmpty();
+
+        cell.requireExperiments(Trace.DISPATCHED_WORKFLOW);
+        assertThat(history.judgeReasons()).isEqualTo(OMISSION);
     }
 
     private static CellScript startSingle(CellScript script) {

@@ -123,16 +123,16 @@ final class CoverageChecker {
         }
         // A trace runs it once in any case, but only a planned experiment gets a further attempt.
         boolean isDispatchPlanned = getPlannedExperiments().containsKey(Trace.DISPATCHED_WORKFLOW);
-        for (ExperimentResult result : results) {
-            if (!isDispatchPlanned && result.experiment().equals(Trace.DISPATCHED_WORKFLOW)) {
-                continue;
-            }
+        List<ExperimentResult> plannedResults = results.stream()
+                .filter(result -> isDispatchPlanned || !result.experiment().equals(Trace.DISPATCHED_WORKFLOW))
+                .toList();
+        for (ExperimentResult result : plannedResults) {
             // The engine need not reach the points of an optional experiment, but noise must not prevent it.
             if (result.isRequired() ? !result.isCovered() : result.lacksUndisturbedAttempt()) {
                 findings.accept(describeMiss(result).withExperiment(result.id()));
             }
         }
-        for (ExperimentResult result : SurvivalCoverage.listMisses(results)) {
+        for (ExperimentResult result : SurvivalCoverage.listMisses(plannedResults)) {
             Finding miss = describeMiss(result);
             String message = "On hosts that kept running through the quiet window: " + miss.message();
             findings.accept(new Finding(miss.reason(), null, message, miss.records())
