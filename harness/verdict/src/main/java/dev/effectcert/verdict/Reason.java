@@ -190,6 +190,11 @@ public enum Reason {
             INTEGRATION,
             "A host encrypted its traffic, so the harness could not see which messages to race and to fault.",
             "Turn off TLS and GSSAPI encryption between the engine's processes for the run, as with sslmode=disable. That traffic stays on the lab's machines."),
+    TRAFFIC_UNREADABLE(
+            UNOBSERVABLE,
+            INTEGRATION,
+            "A host turned on compression or another option of its store's protocol, which hides the messages to fault.",
+            "Turn that option off in the engine's driver for the run."),
     CLAIM_NOT_PROBED(
             UNOBSERVABLE,
             INTEGRATION,

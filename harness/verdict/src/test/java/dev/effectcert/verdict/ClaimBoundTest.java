@@ -1,5 +1,6 @@
 package dev.effectcert.verdict;
 
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import static dev.effectcert.plan.Fault.Kind.PAUSE;
 import static dev.effectcert.plan.Partition.Target.SERVICES;
 import static dev.effectcert.verdict.History.A;
@@ -44,6 +45,13 @@ class ClaimBoundTest {
         int workflow = script.history.plan.getWorkflowOfStep(script.step).index();
         return script.addEvent(
                 timeMs, new WorkflowNamed(workflow, sender, TimeUnit.MILLISECONDS.toNanos(requestAgeMs)));
+    }
+
+    @Test
+    void shouldFailAClaimAfterCompletionAlthoughALinkOfTheOwnerWasUnreadable() {
+        StepScript script = showIdsInControls(scriptRepeat(3000).completeWorkflow(100));
+
+        nameWorkflow(script, B, 2990, 1).addEvent(1, new FramingLost(A, StepScript.STORE, null)).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
     private static StepScript scriptNoisyRerun() {

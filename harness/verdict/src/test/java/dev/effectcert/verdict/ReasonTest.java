@@ -80,6 +80,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.PushEvent.HostCalled;
@@ -256,6 +257,8 @@ class ReasonTest {
                                         result.sender(),
                                         result.won(),
                                         result.step() >= stepCount));
+            case TRAFFIC_UNREADABLE ->
+                history.addEvents(SETUP_MS, 0, new FramingLost(A, NodeId.ofMember("store", 0), "compression"));
             case CLAIM_NOT_OBSERVED ->
                 history.replaceEvents(
                         ClaimReported.class,

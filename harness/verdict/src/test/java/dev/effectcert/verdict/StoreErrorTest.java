@@ -6,8 +6,10 @@ import static dev.effectcert.verdict.RepeatScripts.changeManifest;
 import static dev.effectcert.verdict.RepeatScripts.scriptRepeat;
 import static dev.effectcert.verdict.RepeatScripts.scriptStep;
 
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.StoreErrorEvent.ErrorReply;
 import dev.effectcert.evidence.event.StoreErrorEvent.RejectionsEnded;
@@ -30,6 +32,22 @@ class StoreErrorTest {
     @Test
     void shouldNotExcuseTheErrorOfAnotherHost() {
         scriptRepeat(2100).addEvent(20, createRejection(B, null)).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    @Test
+    void shouldDoubtARepeatOnlyIfALinkOfItsOwnerMayHaveHiddenAnError() {
+        scriptRepeat(2100)
+                .addEvent(1, new FramingLost(A, StepScript.STORE, null))
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+        scriptRepeat(2100)
+                .addEvent(1, new TrafficEncrypted(A, StepScript.STORE))
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+        scriptRepeat(2100)
+                .addEvent(1, new FramingLost(B, StepScript.STORE, null))
+                .assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+        scriptRepeat(2100)
+                .addEvent(2200, new FramingLost(A, StepScript.STORE, null))
+                .assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
     @Test

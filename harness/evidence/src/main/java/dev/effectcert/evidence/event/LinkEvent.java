@@ -2,6 +2,7 @@ package dev.effectcert.evidence.event;
 
 import dev.effectcert.plan.topology.NodeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the proxy saw of a host's connections. These records do not say what a connection held. */
 public sealed interface LinkEvent extends Event {
@@ -42,6 +43,15 @@ public sealed interface LinkEvent extends Event {
 
     /** The host has begun TLS or GSSAPI encryption with {@code target}. Each incarnation has one record for each target. */
     record TrafficEncrypted(Sender sender, NodeId target) implements LinkEvent {}
+
+    /**
+     * The proxy has ceased to frame a connection of a known protocol to {@code target}, and so sees none of its errors. Each
+     * incarnation has one record for each target and feature.
+     *
+     * @param feature the option of the protocol that caused it, such as compression; null after a parse error
+     */
+    record FramingLost(
+            Sender sender, NodeId target, @Nullable String feature) implements LinkEvent {}
 
     /**
      * In a cell under no fault, step 0 of a workflow was dispatched to {@code sender}, and one message of its claim was

@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.check;
 
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.experiment.check.PartResult.State;
 import dev.effectcert.plan.Plan;
@@ -118,6 +119,14 @@ public final class ContractCheck {
     }
 
     private void checkPlainTraffic() {
+        log.streamEvents(FramingLost.class)
+                .filter(loss -> loss.feature() != null)
+                .findFirst()
+                .ifPresent(loss -> {
+                    throw new ContractViolationException(
+                            "Host %d used %s, which hides the messages to fault. Turn it off in the engine's driver."
+                                    .formatted(loss.sender().host(), loss.feature()));
+                });
         log.streamEvents(TrafficEncrypted.class).findFirst().ifPresent(encryption -> {
             throw new ContractViolationException(
                     "Host %d encrypted its traffic to %s, and such a run never certifies. Turn off TLS and GSSAPI encryption between the engine's processes, as with sslmode=disable."

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class AmqpFramer implements Framer {
     private static final int BASIC_RETURN = 60 << Short.SIZE | 50;
     private static final int BASIC_DELIVER = 60 << Short.SIZE | 60;
     private static final int BASIC_GET_OK = 60 << Short.SIZE | 71;
+
+    /** ACCESS_REFUSED and NOT_FOUND, with which a broker answers a declaration. */
+    private static final Set<Integer> ANSWER_CODES = Set.of(403, 404);
 
     private final PendingRequests pending;
     private final @Nullable MessageSplitter splitter;
@@ -194,6 +198,15 @@ final class AmqpFramer implements Framer {
         @Override
         void readMethod(int channelId, Channel channel, int code, ByteBuf arguments) {
             AmqpMethod method = AmqpMethod.findMethod(code);
+            if (method == AmqpMethod.BASIC_NACK) {
+                reportError("basic.publish", "basic.nack");
+            } else if (method == AmqpMethod.CHANNEL_CLOSE) {
+                // The broker requeues the channel's deliveries, as after its timeout for a consumer's ack.
+                int replyCode = arguments.getUnsignedShort(arguments.readerIndex());
+                if (!ANSWER_CODES.contains(replyCode)) {
+                    reportError("channel", "AMQP " + replyCode);
+                }
+            }
             if (method == AmqpMethod.BASIC_ACK || method == AmqpMethod.BASIC_NACK) {
                 readConfirmation(channel, arguments, method == AmqpMethod.BASIC_ACK ? Outcome.NONE : Outcome.ERROR);
             } else if (method != null) {
@@ -210,6 +223,12 @@ final class AmqpFramer implements Framer {
             if (method == AmqpMethod.CHANNEL_CLOSE || code == CHANNEL_CLOSE_OK) {
                 closeChannel(channelId, channel);
             }
+        }
+
+        private void reportError(String shape, String code) {
+            pending.reportError(
+                    new Request(Shapes::removeIds, shape.getBytes(StandardCharsets.US_ASCII)),
+                    new TransientError(code, false));
         }
 
         private void readConfirmation(Channel channel, ByteBuf arguments, Outcome outcome) {

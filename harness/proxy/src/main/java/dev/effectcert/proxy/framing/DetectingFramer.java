@@ -44,6 +44,9 @@ public final class DetectingFramer implements Framer {
     private Framer framer;
     private boolean isNegotiatingEncryption;
     private boolean isRefused;
+    /** Until the server has answered in it, the detected protocol may be another one with the same signature. */
+    private boolean isProtocolConfirmed;
+
     private int remainingPlainReadCount = MAX_READS_BEFORE_TLS;
     /** Null once the protocol is known. */
     private @Nullable EarlyData earlyData = new EarlyData(Unpooled.buffer(0), Unpooled.buffer(0));
@@ -107,7 +110,9 @@ public final class DetectingFramer implements Framer {
             }
         }
         try {
-            return framer.readServerData(data);
+            boolean hasReply = framer.readServerData(data);
+            isProtocolConfirmed |= framer.isFramed();
+            return hasReply;
         } catch (RuntimeException e) {
             return fallBackToBursts(e).readServerData(data);
         }
@@ -216,6 +221,11 @@ public final class DetectingFramer implements Framer {
                 "{} failed, so its connection is framed as bursts",
                 framer.getClass().getSimpleName(),
                 cause);
+        if (cause instanceof FramingException failure && failure.isOptionalFeature()) {
+            listener.onFramingLost(failure.getMessage());
+        } else if (isProtocolConfirmed) {
+            listener.onFramingLost(null);
+        }
         pending.endAllRequests();
         if (splitter != null) {
             splitter.getSegmenter(/* fromClient= */ true).setRequiresWholeFrames(false);

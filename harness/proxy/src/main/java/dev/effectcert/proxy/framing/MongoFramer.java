@@ -21,6 +21,7 @@ final class MongoFramer implements Framer {
     private static final int MAX_PREFIX_BYTES = 512;
     private static final int OP_REPLY = 1;
     private static final int OP_QUERY = 2004;
+    private static final int OP_COMPRESSED = 2012;
     private static final int OP_MSG = 2013;
     private static final int CHECKSUM_FLAG = 1;
     /** On a request, it means that no reply follows. */
@@ -73,9 +74,10 @@ final class MongoFramer implements Framer {
         @Override
         int readHeader(ByteBuf header) {
             int operation = header.getIntLE(12);
+            FramingException.refuseFeature(operation == OP_COMPRESSED, "MongoDB's compression");
             FramingException.require(
                     operation == OP_MSG || operation == OP_QUERY || operation == OP_REPLY,
-                    "a message is compressed or has an unknown operation code");
+                    "a message has an unknown operation code");
             return header.getIntLE(0) - HEADER_BYTES;
         }
     }

@@ -22,13 +22,15 @@ final class MysqlFramer implements Framer {
 
     private static final int MAX_REPLY_PREFIX_BYTES = 32;
     private static final int MAX_PREPARED_STATEMENTS = 16 * 1024;
-    /** Compression, TLS, optional metadata and zstd. */
-    private static final int UNSUPPORTED_CAPABILITIES = 1 << 5 | 1 << 11 | 1 << 25 | 1 << 26;
+    /** Those of zlib and zstd. */
+    private static final int COMPRESSION_CAPABILITIES = 1 << 5 | 1 << 26;
 
+    private static final int TLS_CAPABILITY = 1 << 11;
     private static final int DEPRECATE_EOF_CAPABILITY = 1 << 24;
-    private static final int MARIADB_CAPABILITIES_OFFSET = 28;
-    /** Progress reports and cached metadata. */
-    private static final int UNSUPPORTED_MARIADB_CAPABILITIES = 1 | 1 << 4;
+    private static final int OPTIONAL_METADATA_CAPABILITY = 1 << 25;
+
+    /** In MariaDB it names the statement that was prepared last, so a client need not wait for its id. */
+    private static final int LAST_STATEMENT_ID = -1;
 
     private static final Pattern ESCAPE_SEQUENCE = Pattern.compile("(?s)\\\\.");
 
@@ -39,6 +41,7 @@ final class MysqlFramer implements Framer {
     private final Map<Integer, String> statementsById = new HashMap<>();
     private final Packets clientPackets = new Packets(MAX_STATEMENT_BYTES, this::readClientPacket);
     private final Packets serverPackets = new Packets(MAX_REPLY_PREFIX_BYTES, (_, packet) -> readServerPacket(packet));
+    private String lastPreparedStatement = "";
     private boolean hasHandshake;
     private boolean omitsEof;
     private boolean hasCommit;
@@ -98,27 +101,32 @@ final class MysqlFramer implements Framer {
     }
 
     private void readHandshake(ByteBuf packet) {
-        FramingException.require(
-                (packet.getIntLE(0) & UNSUPPORTED_CAPABILITIES) == 0
-                        && (packet.getIntLE(MARIADB_CAPABILITIES_OFFSET) & UNSUPPORTED_MARIADB_CAPABILITIES) == 0,
-                "the client has a capability that changes the packets");
+        int capabilities = packet.getIntLE(0);
+        FramingException.require((capabilities & TLS_CAPABILITY) == 0, "the client has turned to TLS");
+        FramingException.refuseFeature((capabilities & COMPRESSION_CAPABILITIES) != 0, "MySQL's compression");
+        FramingException.refuseFeature(
+                (capabilities & OPTIONAL_METADATA_CAPABILITY) != 0, "MySQL's optional result set metadata");
         hasHandshake = true;
-        omitsEof = (packet.getIntLE(0) & DEPRECATE_EOF_CAPABILITY) != 0;
+        omitsEof = (capabilities & DEPRECATE_EOF_CAPABILITY) != 0;
         startCall("startup", "", MysqlReply.State.AUTHENTICATION);
     }
 
     /** Returns null for a command without a reply. */
     private @Nullable Request readCommand(ByteBuf packet) {
-        byte command = packet.readByte();
+        int command = packet.readUnsignedByte();
         closeNotice = command == 0x01 ? closeNotice.combineWith(CloseNotice.BY_CLIENT) : closeNotice;
         return switch (command) {
             case 0x01, 0x18 -> null; // Quit, part of a long parameter
             case 0x03 -> startCall("", packet.toString(StandardCharsets.ISO_8859_1), MysqlReply.State.RESULT);
             case 0x0E -> startCall("ping", "", MysqlReply.State.RESULT);
             case 0x02, 0x1A, 0x1B, 0x1F -> startCall("session command", "", MysqlReply.State.RESULT);
-            case 0x16 ->
-                startCall("PREPARE ", packet.toString(StandardCharsets.ISO_8859_1), MysqlReply.State.PREPARATION);
-            case 0x17 -> startCall("", findStatement(packet), MysqlReply.State.RESULT);
+            case 0x11 -> startCall("session command", "", MysqlReply.State.AUTHENTICATION); // Change the user
+            case 0x16 -> {
+                lastPreparedStatement = packet.toString(StandardCharsets.ISO_8859_1);
+                yield startCall("PREPARE ", lastPreparedStatement, MysqlReply.State.PREPARATION);
+            }
+            // Execute, and MariaDB's bulk execute
+            case 0x17, 0xFA -> startCall("", findStatement(packet), MysqlReply.State.RESULT);
             case 0x1C -> startCall("FETCH ", findStatement(packet), MysqlReply.State.ROWS);
             case 0x19 -> { // Close a statement
                 statementsById.remove(packet.readIntLE());
@@ -129,7 +137,8 @@ final class MysqlFramer implements Framer {
     }
 
     private String findStatement(ByteBuf packet) {
-        return statementsById.getOrDefault(packet.readIntLE(), "unknown statement");
+        int id = packet.readIntLE();
+        return id == LAST_STATEMENT_ID ? lastPreparedStatement : statementsById.getOrDefault(id, "unknown statement");
     }
 
     private Request startCall(String prefix, String statement, MysqlReply.State firstState) {
@@ -141,6 +150,9 @@ final class MysqlFramer implements Framer {
     }
 
     private void readServerPacket(ByteBuf packet) {
+        if (MysqlReply.isProgressReport(packet)) {
+            return;
+        }
         Call call = calls.peek();
         Exchange exchange = call == null ? null : call.request().getExchange();
         if (call == null) {

@@ -9,6 +9,7 @@ final class MysqlReply {
     private static final int LOCAL_FILE_REQUEST = 0xFB;
     private static final int EOF = 0xFE;
     static final int ERROR = 0xFF;
+    private static final int PROGRESS_CODE = 0xFFFF;
     private static final int IN_TRANSACTION_STATUS = 0x01;
     private static final int MORE_RESULTS_STATUS = 0x08;
     private static final int CURSOR_STATUS = 0x40;
@@ -38,6 +39,11 @@ final class MysqlReply {
     MysqlReply(State state, boolean omitsEof) {
         this.state = state;
         this.omitsEof = omitsEof;
+    }
+
+    /** MariaDB reports the progress of a statement in the form of an error. */
+    static boolean isProgressReport(ByteBuf packet) {
+        return FatalErrors.isMysqlError(packet) && packet.getUnsignedShortLE(1) == PROGRESS_CODE;
     }
 
     /** Returns whether {@code packet} completes the reply. */
@@ -85,6 +91,11 @@ final class MysqlReply {
     private State readColumnCount(ByteBuf packet) {
         FramingException.require(packet.getUnsignedByte(0) != LOCAL_FILE_REQUEST, "the server requested a file");
         remainingPacketCount = countPackets(readInteger(packet));
+        // For a client that caches the definitions, MariaDB adds whether they follow. Their EOF packet always does.
+        if (packet.isReadable() && packet.readByte() == 0) {
+            remainingPacketCount = 1;
+            return omitsEof ? State.ROWS : State.COLUMNS;
+        }
         return State.COLUMNS;
     }
 

@@ -1,5 +1,7 @@
 package dev.effectcert.proxy.framing;
 
+import org.jspecify.annotations.Nullable;
+
 /** Observes the requests that a {@link DetectingFramer} finds. The defaults ignore them. */
 public interface RequestListener {
     RequestListener NONE = new RequestListener() {};
@@ -17,4 +19,7 @@ public interface RequestListener {
 
     /** Called when the connection begins TLS or GSSAPI encryption. */
     default void onEncrypted() {}
+
+    /** Called when a known protocol becomes unframed. {@code feature} names the option that the client has turned on, if one is the cause. */
+    default void onFramingLost(@Nullable String feature) {}
 }

@@ -60,6 +60,11 @@ public final class ShapeRedactor {
             public void onEncrypted() {
                 listener.onEncrypted();
             }
+
+            @Override
+            public void onFramingLost(@Nullable String feature) {
+                listener.onFramingLost(feature);
+            }
         };
     }
 

@@ -1,6 +1,7 @@
 package dev.effectcert.proxy.monitor;
 
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.proxy.ConnectionEnd;
 import dev.effectcert.proxy.ConnectionObserver;
@@ -108,6 +109,13 @@ final class ConnectionMonitor implements ConnectionObserver {
     @Override
     public void onEncrypted() {
         host.recordEncryption(target.toNodeId());
+    }
+
+    @Override
+    public void onFramingLost(@Nullable String feature) {
+        if (!kind.isIncoming()) {
+            host.recordLinkTrait(new FramingLost(host.getSender(), target.toNodeId(), feature));
+        }
     }
 
     @Override

@@ -42,7 +42,7 @@ public final class LinkMonitor implements LinkObserver {
     private final List<Link> unreplacedResets = new ArrayList<>();
 
     /** Confined to the event loop. */
-    private final Set<NodeId> encryptedTargets = new HashSet<>();
+    private final Set<Event> recordedLinkTraits = new HashSet<>();
 
     /** By whether it was a conflict, the last recorded error that named no workflow. Confined to the event loop. */
     private final Map<Boolean, Long> anonymousErrorTimesNs = new HashMap<>();
@@ -149,8 +149,13 @@ public final class LinkMonitor implements LinkObserver {
     }
 
     void recordEncryption(NodeId target) {
-        if (encryptedTargets.add(target)) {
-            recorder.recordEvent(new TrafficEncrypted(sender, target));
+        recordLinkTrait(new TrafficEncrypted(sender, target));
+    }
+
+    /** Records {@code trait} once, however many connections have it. */
+    void recordLinkTrait(Event trait) {
+        if (recordedLinkTraits.add(trait)) {
+            recorder.recordEvent(trait);
         }
     }
 

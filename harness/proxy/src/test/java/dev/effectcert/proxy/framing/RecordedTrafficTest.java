@@ -29,6 +29,7 @@ class RecordedTrafficTest extends FramerFixture {
         "pgjdbc, true",
         "connector-j, true",
         "mysql2, true",
+        "mariadb, true",
         "mongodb, false",
         "mongodb-monitor, false",
         "node-pg, true",

@@ -3,6 +3,7 @@ package dev.effectcert.proxy.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.topology.NodeId;
@@ -62,6 +63,26 @@ class EncryptionTest {
     void shouldNotRecordADeclinedRequestForTlsOrPlainBinaryData() {
         sendConversation(List.of(POSTGRES_TLS_REQUEST, "N", "\0\0\0\20\0\3\0\0user\0u\0\0"));
         sendConversation(List.of("\26\3\1\0\4\377\376\375\374", "\27\3\3\0\1\200"));
+
+        assertThat(recorder.events).isEmpty();
+    }
+
+    @Test
+    void shouldRecordEachCauseOfALossOfFramingOnce() {
+        for (int index = 0; index < 2; index++) {
+            sendConversation(List.of("", "\6\0\0\0\n8.0.0", "\40\0\0\1\40\2" + "\0".repeat(30)));
+            sendConversation(List.of("*1\r\n$4\r\nPING\r\n", "+PONG\r\n", "+no command\r\n"));
+        }
+
+        assertThat(recorder.events)
+                .containsExactly(
+                        new FramingLost(HOST, NodeId.ofMember("store", 0), "MySQL's compression"),
+                        new FramingLost(HOST, NodeId.ofMember("store", 0), null));
+    }
+
+    @Test
+    void shouldNotRecordAnUnknownProtocolWithTheSignatureOfAKnownOne() {
+        sendConversation(List.of("\40\0\0\0" + "\1".repeat(28), "reply"));
 
         assertThat(recorder.events).isEmpty();
     }

@@ -84,6 +84,17 @@ class ErrorReplyTest {
         assertThat(listErrors()).hasSize(expectedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"406, 1", "404, 0"})
+    void shouldRecordTheCloseOfAnAmqpChannelUnlessItAnswersADeclaration(int replyCode, int expectedCount) {
+        String close = "\0\24\0\50" + (char) (replyCode >> 8) + (char) (replyCode & 0xFF) + "\0\0\0\0\0";
+
+        new Link(LinkKind.SERVICE)
+                .exchangeData("AMQP\0\0\11\1", "\1\0\1\0\0\0" + (char) close.length() + close + "\316");
+
+        assertThat(listErrors()).hasSize(expectedCount);
+    }
+
     @Test
     void shouldLimitOnlyTheRecordsOfErrorsThatNameNoWorkflow() {
         Link link = new Link(LinkKind.SERVICE);

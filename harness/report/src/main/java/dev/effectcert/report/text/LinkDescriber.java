@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.LinkEvent;
 import dev.effectcert.evidence.event.LinkEvent.ClaimRaced;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.RetiredEvent;
@@ -34,6 +35,12 @@ final class LinkDescriber {
                         Kind.DETAIL,
                         "encrypted",
                         "encrypted its traffic to " + nodes.formatNode(encryption.target()));
+            case FramingLost loss ->
+                new EventText(
+                        loss.sender(),
+                        Kind.DETAIL,
+                        "unreadable",
+                        "sent traffic that the harness could not read to " + nodes.formatNode(loss.target()));
             case ClaimRaced race ->
                 new EventText(
                         race.sender(),

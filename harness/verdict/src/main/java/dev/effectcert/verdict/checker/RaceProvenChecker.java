@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.checker;
 
 import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.plan.Race;
@@ -67,6 +68,7 @@ final class RaceProvenChecker implements Checker {
         if (lacksRaces || history.plan().isCertifying()) {
             findEncryption().ifPresent(findings);
         }
+        findUnreadableTraffic().ifPresent(findings);
         if (lacksRaces) {
             // Spare races absorb occasional failures, so the most frequent one is the cause.
             unprovenByReason.values().stream()
@@ -89,6 +91,20 @@ final class RaceProvenChecker implements Checker {
                                         Objects.requireNonNullElse(
                                                 record.event().target().service(), "a peer")),
                         List.of(record.id())));
+    }
+
+    /** Messages that name the workflow may stay visible, and the experiments would then omit the others, such as a COMMIT. */
+    private Optional<Finding> findUnreadableTraffic() {
+        return history.log().listEvents(FramingLost.class).stream()
+                .filter(record -> record.event().feature() != null)
+                .findFirst()
+                .map(record -> Finding.createForRun(
+                        Reason.TRAFFIC_UNREADABLE,
+                        "Host %s used %s."
+                                .formatted(
+                                        record.event().sender().host(),
+                                        record.event().feature()),
+                        record.id()));
     }
 
     void requireMinimum(Consumer<Finding> findings) {

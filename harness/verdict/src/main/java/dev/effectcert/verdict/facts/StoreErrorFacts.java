@@ -1,7 +1,9 @@
 package dev.effectcert.verdict.facts;
 
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.LinkEvent.TrafficEncrypted;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.StoreErrorEvent.ErrorReply;
 import dev.effectcert.evidence.event.StoreErrorEvent.RejectionsEnded;
@@ -9,6 +11,7 @@ import dev.effectcert.evidence.event.StoreErrorEvent.RequestFailed;
 import dev.effectcert.evidence.event.StoreErrorEvent.RequestRejected;
 import dev.effectcert.evidence.event.StoreErrorEvent.SingleError;
 import dev.effectcert.plan.Plan;
+import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
@@ -29,6 +32,9 @@ public final class StoreErrorFacts {
     private final SenderIndex<SingleError> errors = new SenderIndex<>();
     private final Map<Sender, List<Fact>> hostFacts = new HashMap<>();
 
+    /** The first record that a link of each sender to a service hides its errors. */
+    private final Map<Sender, Recorded<?>> unreadableLinks = new HashMap<>();
+
     /** For this long after a record, equal errors that name no workflow have none. */
     private final long unrecordedNs;
 
@@ -38,6 +44,12 @@ public final class StoreErrorFacts {
                         log.listEvents(RequestRejected.class).stream(), log.listEvents(RequestFailed.class).stream())
                 .forEach(error -> errors.addRecord(
                         error.event().sender(), new Recorded<>(error.id(), error.timeNs(), error.event())));
+        log.listEvents(TrafficEncrypted.class)
+                .forEach(record -> addUnreadableLink(
+                        record.event().sender(), record.event().target(), record));
+        log.listEvents(FramingLost.class)
+                .forEach(record -> addUnreadableLink(
+                        record.event().sender(), record.event().target(), record));
         for (Recorded<RejectionsEnded> record : log.listEvents(RejectionsEnded.class)) {
             getHostFacts(record.event().sender())
                     .add(createHold(record, plan.getManifest().timings().takeoverTimeout()));
@@ -62,10 +74,12 @@ public final class StoreErrorFacts {
     /** Streams every error around {@code window}. One of the store itself is noise unless it named {@code workflow}. */
     public Stream<Fact> streamErrors(Sender sender, int workflow, TimeRange window) {
         // A request can concern several workflows, and a client may delay all its requests after an error.
-        return errors.streamRecords(sender, window.addMargin(unrecordedNs))
-                .map(error -> error.event() instanceof RequestRejected
-                        ? createFact(Kind.STORE_ERROR, error)
-                        : attributeError(error, workflow).orElseGet(() -> createDoubt(error)));
+        return Stream.concat(
+                streamHiddenErrors(sender, window),
+                errors.streamRecords(sender, window.addMargin(unrecordedNs))
+                        .map(error -> error.event() instanceof RequestRejected
+                                ? createFact(Kind.STORE_ERROR, error)
+                                : attributeError(error, workflow).orElseGet(() -> createDoubt(error))));
     }
 
     /**
@@ -79,7 +93,7 @@ public final class StoreErrorFacts {
                         .filter(fact -> effectNs <= fact.getEndNs() || abortsTransactionAt(error, startNs))
                         .stream())
                 .forEach(fact -> firstFacts.putIfAbsent(fact.kind(), fact));
-        return firstFacts.values().stream();
+        return Stream.concat(firstFacts.values().stream(), streamHiddenErrors(sender, new TimeRange(effectNs, endNs)));
     }
 
     /**
@@ -104,7 +118,26 @@ public final class StoreErrorFacts {
         errors.streamRecords(sender, window)
                 .flatMap(error -> attributeError(error, workflow).stream())
                 .forEach(fact -> lastFacts.put(fact.kind(), fact));
-        return lastFacts.values().stream();
+        return Stream.concat(lastFacts.values().stream(), streamHiddenErrors(sender, window));
+    }
+
+    /** On a link that the proxy cannot read, the lack of a record does not show that no request failed in {@code window}. */
+    private Stream<Fact> streamHiddenErrors(Sender sender, TimeRange window) {
+        return Stream.ofNullable(unreadableLinks.get(sender))
+                .map(record -> Fact.createForRecord(
+                        Kind.UNATTRIBUTED_ERROR,
+                        sender,
+                        record,
+                        Math.max(record.timeNs(), window.minNs()),
+                        window.maxNs()))
+                .filter(fact -> fact.getStartNs() <= fact.getEndNs());
+    }
+
+    private void addUnreadableLink(Sender sender, NodeId target, Recorded<?> record) {
+        if (!target.namesHost()) {
+            unreadableLinks.merge(
+                    sender, record, (first, second) -> first.timeNs() <= second.timeNs() ? first : second);
+        }
     }
 
     /** An experiment has one workflow under test. Any other error is that of a workflow only if its transaction named it. */
