@@ -1,6 +1,5 @@
 package dev.effectcert.verdict;
 
-import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import static dev.effectcert.plan.Fault.Kind.PAUSE;
 import static dev.effectcert.plan.Partition.Target.SERVICES;
 import static dev.effectcert.verdict.History.A;
@@ -15,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
+import dev.effectcert.evidence.event.LinkEvent.FramingLost;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -51,7 +51,9 @@ class ClaimBoundTest {
     void shouldFailAClaimAfterCompletionAlthoughALinkOfTheOwnerWasUnreadable() {
         StepScript script = showIdsInControls(scriptRepeat(3000).completeWorkflow(100));
 
-        nameWorkflow(script, B, 2990, 1).addEvent(1, new FramingLost(A, StepScript.STORE, null)).assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+        nameWorkflow(script, B, 2990, 1)
+                .addEvent(1, new FramingLost(A, StepScript.STORE, null))
+                .assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 
     private static StepScript scriptNoisyRerun() {
