@@ -104,10 +104,10 @@ class BundleTest {
 
     @Test
     void shouldRefuseAnUnknownFormatVersion() throws IOException {
-        Files.writeString(directory.resolve("seals.json"), "{\"formatVersion\":6}");
+        Files.writeString(directory.resolve("seals.json"), "{\"formatVersion\":7}");
 
         assertThatThrownBy(() -> Bundle.open(directory))
-                .hasMessage("seals.json has formatVersion 6, but only 1 to 5 are supported");
+                .hasMessage("seals.json has formatVersion 7, but only 1 to 6 are supported");
     }
 
     @Test

@@ -21,7 +21,7 @@ class ClaimBoundsTest {
 
         for (int poll = 0; poll < 2 * WorkflowNamed.MAX_SLOW_REPLIES; poll++) {
             long requestNs = recorder.timeNs;
-            recorder.timeNs += SECONDS.toNanos(2);
+            recorder.timeNs = requestNs + SECONDS.toNanos(2);
             bounds.noteMessage(7, requestNs);
         }
 
