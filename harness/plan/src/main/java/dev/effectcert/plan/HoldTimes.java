@@ -106,6 +106,11 @@ public record HoldTimes(Plan plan) {
         };
     }
 
+    /** Returns how long a schedule outlives its last fault. Its deletion cancels a late duplicate, which no quiet window can then show. */
+    public Duration getScheduleHorizon() {
+        return getTimings().redeliveryHorizon().plus(getReactionTime());
+    }
+
     /** Returns the longer of the wait time and the time until the point in that wait. */
     public Duration getLongestWait(@Nullable WaitKind kind) {
         return Collections.max(List.of(getWaitTime(kind), getWaitPointTime(kind)));

@@ -38,10 +38,11 @@ public final class TickPeriods {
                 Math.min(Limits.MAX_STEPS_PER_WORKFLOW, computeLifetime(timings).dividedBy(choosePeriod(timings)));
     }
 
-    /** Outlasts the wait for a point, a fault, the restart of the hosts and the recovery. Each can last 1.5 leases. */
+    /** Outlasts the wait for a point, a fault, the restart of the hosts and the recovery. Each can last 1.5 leases, and {@code redeliveryHorizon} follows. */
     private static Duration computeLifetime(Timings timings) {
         return Collections.max(List.of(timings.recoveryDeadline(), Plan.computeOverrunTime(timings)))
                 .multipliedBy(4)
+                .plus(timings.redeliveryHorizon())
                 .plusMinutes(1);
     }
 

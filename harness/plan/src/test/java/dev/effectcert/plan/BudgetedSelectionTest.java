@@ -45,7 +45,7 @@ class BudgetedSelectionTest {
     @Test
     void shouldSelectTheSameExperimentsInEveryProcess() {
         assertThat(Sha256.digestBytes(Json.encode(SELECTED)))
-                .isEqualTo("sha256:134e82303a7681fbd85e48c97501618d80962ee53b1f185c824ae37b3a54d93c");
+                .isEqualTo("sha256:ba938b83251d3e66369aeb299e017ba5161da5ded828574f8041f7812c0ca7c8");
     }
 
     @Test

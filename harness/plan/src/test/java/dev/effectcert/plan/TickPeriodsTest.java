@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TickPeriodsTest {
     @ParameterizedTest
-    @CsvSource({"2, 12, 1", "15, 36, 6", "250, 410, 30", "2, 900, 4", "290, 300, 30", "4790, 4800, 30"})
+    @CsvSource({"2, 12, 1", "15, 36, 6", "250, 410, 30", "2, 900, 5", "290, 300, 30", "4790, 4800, 30"})
     void shouldKeepTickingThroughAWaitAFaultAndARecovery(int leaseSeconds, int deadlineSeconds, int expectedSeconds) {
         Duration deadline = Duration.ofSeconds(deadlineSeconds);
         Timings timings =
@@ -19,7 +19,7 @@ class TickPeriodsTest {
 
         assertThat(period).hasSeconds(expectedSeconds);
         assertThat(period.multipliedBy(TickPeriods.chooseTickCount(timings)))
-                .isGreaterThan(deadline.multipliedBy(4))
+                .isGreaterThan(deadline.multipliedBy(5))
                 .isGreaterThan(Duration.ofSeconds(6L * leaseSeconds));
     }
 }

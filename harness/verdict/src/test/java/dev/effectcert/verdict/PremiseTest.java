@@ -21,6 +21,7 @@ import dev.effectcert.evidence.event.FaultEvent.FaultLanded;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
+import dev.effectcert.evidence.event.WorkflowEvent.ScheduleDeleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
@@ -286,6 +287,20 @@ class PremiseTest {
                         new MessageHeld(hasRival ? B : A, "POLL", true, true, 0, false, 2));
 
         assertThat(script.releaseAction().endExperiment()).isEqualTo(hasRival ? Status.LANDED : Status.INAPPLICABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldNeedAScheduleToOutliveTheHorizon(boolean isLongEnough) {
+        Script script =
+                new Script(LEASE, Precondition.NONE, submitAgain(Point.atStep(Point.Kind.EFFECT, 0), Release.AT_ONCE));
+        script.finishStep(0)
+                .applyAction()
+                .releaseAction()
+                .waitFor(isLongEnough ? script.times.getScheduleHorizon() : script.times.getReactionTime())
+                .addEvents(new ScheduleDeleted(0));
+
+        assertThat(script.endExperiment()).isEqualTo(isLongEnough ? Status.LANDED : Status.PREMISE_NOT_MET);
     }
 
     private static Script startSecondStep(Manifest manifest) {

@@ -108,7 +108,8 @@ final class WaitDriver {
         if (!wasHealed || !isScheduleHealed) {
             schedule.resetFinalTicks();
         } else if (injections.streamStarted().allMatch(ActiveInjection::isFinished)
-                && schedule.isHealedFor(chooseRetryTimeout(schedule))) {
+                && schedule.isHealedFor(chooseRetryTimeout(schedule))
+                && (injections.countApplied() == 0 || schedule.isHealedFor(times.getScheduleHorizon()))) {
             schedule.advanceDeletion();
         }
     }

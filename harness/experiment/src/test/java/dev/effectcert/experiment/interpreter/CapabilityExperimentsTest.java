@@ -11,6 +11,7 @@ import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.proxy.message.MessageInterceptor;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,21 @@ class CapabilityExperimentsTest {
         IntStream.rangeClosed(3, 11).forEach(tick -> runTick(cell, tick));
         assertThat(listCalls(cell, "delete")).isEmpty();
         IntStream.rangeClosed(12, 14).forEach(tick -> runTick(cell, tick));
+        assertThat(listCalls(cell, "delete")).hasSize(1);
+    }
+
+    @Test
+    void shouldKeepScheduleForRedeliveryHorizonAfterAFault() {
+        FakeCell cell = new FakeCell(
+                "redeliveryHorizon",
+                Duration.ofSeconds(20),
+                WorkflowShape.createWithWait(WaitKind.TICK),
+                Precondition.NONE,
+                new Injection(Point.atStep(Point.Kind.EFFECT, 0), ActionKind.CRASH_HOST, Release.AT_ONCE));
+
+        IntStream.rangeClosed(1, 20).forEach(tick -> runTick(cell, tick));
+        assertThat(listCalls(cell, "delete")).isEmpty();
+        runTick(cell, 21);
         assertThat(listCalls(cell, "delete")).hasSize(1);
     }
 

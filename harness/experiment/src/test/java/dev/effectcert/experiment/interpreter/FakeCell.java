@@ -169,13 +169,13 @@ final class FakeCell implements Cell, Interception {
                 injections);
     }
 
-    FakeCell(String timingName, @Nullable Duration timing, Precondition precondition, Injection... injections) {
-        this(
-                createHoldTimes(timingName, timing),
-                /* isTraced= */ false,
-                WorkflowShape.TWO_STEPS,
-                precondition,
-                injections);
+    FakeCell(
+            String timingName,
+            @Nullable Duration timing,
+            WorkflowShape shape,
+            Precondition precondition,
+            Injection... injections) {
+        this(createHoldTimes(timingName, timing), /* isTraced= */ false, shape, precondition, injections);
     }
 
     private FakeCell(

@@ -365,6 +365,7 @@ class InterpreterTest {
         FakeCell cell = new FakeCell(
                 "takeoverTimeout",
                 null,
+                WorkflowShape.TWO_STEPS,
                 Precondition.SETTLED_STEP,
                 new Injection(Point.atStep(Point.Kind.GATE, 1), ActionKind.CRASH_HOST, Release.AT_ONCE));
         cell.enterGate(0, 1);

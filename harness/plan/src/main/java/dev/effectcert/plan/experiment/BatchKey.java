@@ -97,10 +97,24 @@ public record BatchKey(List<Stage> stages, boolean hasBackground) {
                 && experiment.workflow().stepCount() <= MAX_STEP_COUNT
                 && experiment.workflow().waitKind() != WaitKind.TICK
                 && !experiment.injections().isEmpty()
+                && !isPromptCrash(experiment)
                 && !hasSharedActionAfterDelay(experiment.injections())
                 && experiment.injections().stream()
                         .allMatch(injection ->
                                 classifyAction(injection.action()) != Sharing.EXCLUSIVE && canSharePoint(injection));
+    }
+
+    /**
+     * The wait for siblings lets an engine store a write that it has briefly deferred, so one crash at each point comes without it. In the
+     * plain workflow, that is the crash that is repeated as a loss of power.
+     */
+    private static boolean isPromptCrash(Experiment experiment) {
+        Injection first = experiment.injections().getFirst();
+        return experiment.injections().size() == 1
+                && first.action() == ActionKind.CRASH_HOST
+                && first.release() == Release.AT_ONCE
+                && experiment.precondition() == Precondition.NONE
+                && !experiment.workflow().equals(WorkflowShape.TWO_STEPS);
     }
 
     /** The recoveries from different delays take such different times that the workflows rarely meet again. */

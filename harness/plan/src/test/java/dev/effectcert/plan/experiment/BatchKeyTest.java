@@ -31,6 +31,18 @@ class BatchKeyTest {
     }
 
     @Test
+    void shouldRunOneCrashAtEachPointOfAnotherWorkflowAlone() {
+        WorkflowShape shape = WorkflowShape.createWithWait(WaitKind.SHORT_TIMER);
+        Injection longCrash = new Injection(REPLY, ActionKind.CRASH_HOST, Release.SUCCESSOR_AT_GATE);
+        Injection briefCrash = new Injection(REPLY, ActionKind.CRASH_HOST, Release.AT_ONCE);
+
+        assertThat(BatchKey.findKey(new Experiment(shape, Precondition.NONE, List.of(briefCrash))))
+                .isEmpty();
+        assertThat(BatchKey.findKey(new Experiment(shape, Precondition.NONE, List.of(longCrash))))
+                .isPresent();
+    }
+
+    @Test
     void shouldKeepDelayedRequestsFromDelayedReplies() {
         assertThat(getKey(new Injection(REQUEST, ActionKind.DELAY_MESSAGE, Release.COMPLETION)))
                 .isNotEqualTo(getKey(new Injection(REPLY, ActionKind.DELAY_MESSAGE, Release.COMPLETION)));

@@ -73,6 +73,14 @@ record HoldPremise(HoldTimes times, AttemptRecords records) {
             return Optional.of("the retries or the other workflows were not held for long enough after fault %d"
                     .formatted(progress.index() + 1));
         }
+        if (records.streamEvents(ScheduleDeleted.class)
+                .anyMatch(deletion -> deletion.event().workflow()
+                                == records.getTestedWorkflow().index()
+                        && deletion.timeNs() - progress.releaseNs()
+                                < times.getScheduleHorizon().toNanos())) {
+            return Optional.of(
+                    "the schedule was deleted within redeliveryHorizon of fault %d".formatted(progress.index() + 1));
+        }
         return isOwnerHeld(holds.ownerHold(), progress)
                 ? Optional.empty()
                 : Optional.of("the owner left its gate less than %d ms after fault %d, with no successor"

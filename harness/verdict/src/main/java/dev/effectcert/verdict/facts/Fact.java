@@ -73,6 +73,8 @@ public record Fact(
         /** One framed request, which is normally answered at once, waited for all of {@code takeoverTimeout}. */
         SLOW_STORE(Category.UNREACHABLE, PROVEN, "a request that a service left unanswered for %s"),
         REJECTION_HOLD(Category.UNREACHABLE, PROVEN, "requests that the harness answered with errors for %s"),
+        /** Until the crash of the services. One that waits for its syncs serves no renewal meanwhile. */
+        SYNC_HOLD(Category.UNREACHABLE, PROVEN, "syncs of the services that the harness held for %s"),
         /** The agent recorded nothing for a whole lease. Every link passes through it. */
         AGENT_FREEZE(Category.UNREACHABLE, PROVEN, "a freeze of the lab's agent of %s"),
         AGENT_STALL(Category.UNREACHABLE, POSSIBLE, "a stall of the lab's agent of %s"),

@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
+import dev.effectcert.evidence.event.PowerEvent.SyncsHeld;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
@@ -215,6 +216,10 @@ public final class ProcessFactReader {
     }
 
     private void addExperimentActions(Set<String> claimShapes) {
+        for (Recorded<SyncsHeld> hold : log.listEvents(SyncsHeld.class)) {
+            long endNs = findNextTimeNs(hold, log.listEvents(FaultStarted.class).stream());
+            facts.addFact(Fact.createForRecord(Kind.SYNC_HOLD, null, hold, hold.timeNs(), endNs));
+        }
         for (Recorded<MessageHeld> record : log.listEvents(MessageHeld.class)) {
             MessageHeld hold = record.event();
             Long delayNs = hold.replyDelayNs();
