@@ -4,9 +4,9 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
-import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.plan.topology.NodeId;
+import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
@@ -38,12 +38,18 @@ final class CostModel {
     private final Manifest manifest;
     private final double leaseSeconds;
     private final double deadlineSeconds;
+    private final double leaseBoundSeconds;
+    private final double settlementSeconds;
 
     CostModel(Profile profile, Manifest manifest) {
         this.profile = profile;
         this.manifest = manifest;
         leaseSeconds = toSeconds(Plan.computeOverrunTime(manifest.timings())) + 1;
         deadlineSeconds = toSeconds(manifest.timings().recoveryDeadline());
+        boolean hasTakeover = manifest.timings().takeoverTimeout() != null;
+        leaseBoundSeconds = hasTakeover ? Math.max(leaseSeconds, deadlineSeconds) : leaseSeconds;
+        settlementSeconds =
+                hasTakeover || manifest.guarantee() != Guarantee.EFFECTIVELY_ONCE ? leaseSeconds : deadlineSeconds;
     }
 
     static double toSeconds(Duration duration) {
@@ -82,9 +88,20 @@ final class CostModel {
     /** Returns for how many seconds {@code experiment} occupies its cell. */
     double computeDuration(Experiment experiment) {
         WaitKind waitKind = experiment.workflow().waitKind();
-        int leaseCount = (experiment.precondition() == Precondition.NONE ? 0 : 1)
-                + (waitKind == null ? 0 : waitKind == WaitKind.TICK ? 4 : 1);
-        return leaseCount * leaseSeconds
+        double setupSeconds = switch (experiment.precondition()) {
+            case NONE -> 0;
+            case SETTLED_STEP -> settlementSeconds;
+            case SECOND_WORKFLOW -> leaseBoundSeconds;
+            default -> leaseSeconds;
+        };
+        double waitSeconds = switch (waitKind) {
+            case null -> 0;
+            case TICK -> 4 * leaseSeconds;
+            case LONG_TIMER -> Math.max(leaseBoundSeconds, settlementSeconds);
+            case SHORT_TIMER, SIGNAL -> leaseSeconds;
+        };
+        return setupSeconds
+                + waitSeconds
                 + experiment.workflow().stepCount() / SEQUENTIAL_STEPS_PER_SECOND
                 + experiment.injections().stream().map(this::computeHold).reduce(0.0, Double::sum);
     }
@@ -96,6 +113,8 @@ final class CostModel {
         return switch (injection.release()) {
             case RECOVERY_DEADLINE -> deadlineSeconds;
             case LAST_RETRY -> LAST_RETRY_SECONDS;
+            case PAST_TIMEOUTS ->
+                injection.action() == ActionKind.HOLD_STEP_ON_EVERY_HOST ? deadlineSeconds : leaseBoundSeconds;
             default ->
                 switch (injection.action()) {
                     case EXHAUST_RETRIES, WITHHOLD_ALL_ACKS, HOLD_STEP_ON_EVERY_HOST -> deadlineSeconds;

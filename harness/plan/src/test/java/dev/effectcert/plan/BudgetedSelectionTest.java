@@ -45,7 +45,7 @@ class BudgetedSelectionTest {
     @Test
     void shouldSelectTheSameExperimentsInEveryProcess() {
         assertThat(Sha256.digestBytes(Json.encode(SELECTED)))
-                .isEqualTo("sha256:ba938b83251d3e66369aeb299e017ba5161da5ded828574f8041f7812c0ca7c8");
+                .isEqualTo("sha256:c399ad50ef8c42b04abd2a1c4d5b92948999323ff7e6fb520c1e1cff017a6ceb");
     }
 
     @Test
