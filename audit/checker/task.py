@@ -50,8 +50,9 @@ class Task:
 
     @property
     def gives_coverage(self) -> bool:
-        """A task is sealed without a quiet window if its processes failed, or were killed at a limit or deadline."""
-        return not (self.is_lost or self.find_records("CellStopped", "LimitExceeded", "DrainDeadlinePassed"))
+        """A task is sealed without a quiet window if its processes failed or were killed, or its run was aborted."""
+        early_ends = self.find_records("CellStopped", "LimitExceeded", "DrainDeadlinePassed", "TaskAborted")
+        return not (self.is_lost or early_ends)
 
     @property
     def has_lab_stall(self) -> bool:

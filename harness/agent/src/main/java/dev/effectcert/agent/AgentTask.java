@@ -73,6 +73,11 @@ final class AgentTask implements TaskDeployment {
     }
 
     @Override
+    public void abortTask() {
+        sendCommand(TaskSession::abortTask);
+    }
+
+    @Override
     public synchronized TaskStatus getStatus() {
         if (isStopped) {
             return TaskStatus.createFailed(id, "task " + id.number() + " was stopped");

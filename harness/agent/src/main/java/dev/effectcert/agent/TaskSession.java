@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
+import dev.effectcert.evidence.event.RunEvent.TaskAborted;
 import dev.effectcert.evidence.event.RunEvent.Watermark;
 import dev.effectcert.experiment.run.Host;
 import dev.effectcert.experiment.run.RunContext;
@@ -63,6 +64,7 @@ final class TaskSession implements AutoCloseable {
     private final AtomicBoolean hasEnded = new AtomicBoolean();
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(true);
     private volatile boolean isWindowStarted;
+    private volatile boolean isAbortStored;
     private volatile @Nullable Failure failure;
 
     /** {@code gatewayVertx} is null for a gateway with event loops of its own. */
@@ -146,9 +148,7 @@ final class TaskSession implements AutoCloseable {
         // It is read before the stage, so that activity between the two reads voids the coordinator's next round.
         long activityCountBefore = gateway.getActivityCount();
         Failure currentFailure = failure;
-        Stage stage = currentFailure != null
-                ? Stage.FAILED
-                : isWindowStarted && !hasEnded.get() ? seal.getStage() : Stage.ACTIVE;
+        Stage stage = currentFailure != null ? Stage.FAILED : getStageWithoutFailure();
         return new TaskStatus(
                 id,
                 stage,
@@ -158,6 +158,13 @@ final class TaskSession implements AutoCloseable {
                 work.getCounts(),
                 gateway.getAccruedQuiet(),
                 currentFailure);
+    }
+
+    private Stage getStageWithoutFailure() {
+        if (isAbortStored) {
+            return Stage.SEALED;
+        }
+        return isWindowStarted && !hasEnded.get() ? seal.getStage() : Stage.ACTIVE;
     }
 
     Recorder getRecorder() {
@@ -180,6 +187,13 @@ final class TaskSession implements AutoCloseable {
         String message =
                 "agent %d of task %d failed: %s".formatted(context.share().agentIndex(), id.number(), cause);
         endTask(new Failure(Failure.Kind.HARNESS, message), new HarnessFailed(message));
+    }
+
+    void abortTask() {
+        if (tryEndTask()) {
+            context.recordEvent(new TaskAborted());
+            sealEarly(() -> isAbortStored = true);
+        }
     }
 
     void stopAtLimit(LimitExceeded event) {
@@ -263,24 +277,30 @@ final class TaskSession implements AutoCloseable {
 
     /** The first cause ends the task. It shows in the status once the witness has its records, since the fence follows. */
     private void endTask(Failure cause, @Nullable Event record) {
-        if (seal.isSealed() || !hasEnded.compareAndSet(false, true)) {
+        if (!tryEndTask()) {
             return;
         }
         if (record != null) {
             context.recordEvent(record);
         }
         work.recordAbort(cause);
-        work.listHosts().forEach(Host::recordCurrentStall);
         build.describeMissingFile().ifPresent(problem -> context.recordEvent(new HarnessFailed(problem)));
         Failure reported = gateway.findHarnessFailure()
                 .map(problem -> new Failure(Failure.Kind.HARNESS, problem))
                 .orElse(cause);
-        // Closed streams let the judge attribute a failure to the engine. After a failure of the harness, the task is
-        // lost.
-        CompletableFuture<?> storage =
-                reported.kind() == Failure.Kind.HARNESS ? gateway.getRecorder().flushRecords() : gateway.forceSeal();
-        var _ = storage.orTimeout(STORAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .whenComplete((_, _) -> failure = reported);
+        sealEarly(() -> failure = reported);
+    }
+
+    private boolean tryEndTask() {
+        return !seal.isSealed() && hasEnded.compareAndSet(false, true);
+    }
+
+    /** The seal records the open waits, which can explain the last repeats. {@code onEnd} runs even if the witness does not answer. */
+    private void sealEarly(Runnable onEnd) {
+        work.listHosts().forEach(Host::recordCurrentStall);
+        var _ = gateway.forceSeal()
+                .orTimeout(STORAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> onEnd.run());
         tasks.cancelTasks();
     }
 }

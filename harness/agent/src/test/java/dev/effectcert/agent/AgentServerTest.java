@@ -218,6 +218,16 @@ class AgentServerTest {
     }
 
     @Test
+    void shouldCloseStreamsOfAbortedTask() throws IOException {
+        client.assignRun(createAssignment(createLoggingManifest(root.resolve("never")), assignment.shards()));
+        await().atMost(TIMEOUT).until(() -> getStatus(0, MAIN_WORK, Goal.WORK).phaseCount() == 1);
+
+        awaitStage(0, MAIN_WORK, Goal.ABORT, Stage.SEALED);
+
+        assertThat(fenceStream(0).closedByWriter()).isTrue();
+    }
+
+    @Test
     void shouldLeaveStreamsOfStoppedTaskOpen() throws IOException {
         client.assignRun(createAssignment(createLoggingManifest(root.resolve("never")), assignment.shards()));
         await().atMost(TIMEOUT).until(() -> getStatus(0, MAIN_WORK, Goal.WORK).phaseCount() == 1);

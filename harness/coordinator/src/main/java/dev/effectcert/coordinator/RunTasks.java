@@ -77,7 +77,8 @@ final class RunTasks {
     /** A cancellation has aborted nothing if each task still had its quiet window. */
     Optional<String> findAbortCause() {
         List<TaskRecord> tasks = store.listTasks(runId);
-        boolean areAllSealed = !tasks.isEmpty() && tasks.stream().allMatch(TaskRecord::hasCompleteSeal);
+        boolean areAllSealed =
+                !tasks.isEmpty() && tasks.stream().allMatch(task -> task.hasCompleteSeal() && task.failure() == null);
         return store.findRun(runId)
                 .map(ScheduledRun::abortCause)
                 .filter(cause -> !(areAllSealed && cause.equals(CANCELLATION)));

@@ -25,6 +25,9 @@ public interface TaskDeployment {
     /** Closes the streams of a prepared seal. */
     void commitSeal();
 
+    /** Records the abort, and closes the streams at once. The task then gives no coverage. Idempotent. */
+    void abortTask();
+
     TaskStatus getStatus();
 
     /** Kills the processes. It leaves open streams open, because a closed one proves a seal. */

@@ -128,6 +128,8 @@ public final class TaskRunner {
                 deployment.abortSeal();
             } else if (order.goal() == TaskOrder.Goal.SEAL && stage == TaskStatus.Stage.PREPARED) {
                 deployment.commitSeal();
+            } else if (order.goal() == TaskOrder.Goal.ABORT) {
+                deployment.abortTask();
             }
         }
     }

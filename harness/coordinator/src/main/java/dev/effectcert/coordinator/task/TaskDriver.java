@@ -38,6 +38,7 @@ final class TaskDriver {
     private long lastProgressNs;
     private boolean isLoadWithheld = true;
     private long lastUnpreparedNs;
+    private boolean isAborting;
 
     TaskDriver(long nowNs, Duration sealTimeout) {
         this.sealTimeout = sealTimeout;
@@ -77,7 +78,7 @@ final class TaskDriver {
                     "task %d made no progress within %s"
                             .formatted(task.id().number(), Durations.format(stallTimeout))));
         }
-        if (quietStatuses.isEmpty() && task.state() != TaskRecord.State.SEALING) {
+        if (quietStatuses.isEmpty() && task.state() != TaskRecord.State.SEALING && !isAborting) {
             lastUnpreparedNs = nowNs;
         } else if (nowNs - lastUnpreparedNs > sealTimeout.toNanos()) {
             // A writer moves its records to another shard, so only the seal shows that one has no majority.
@@ -88,7 +89,7 @@ final class TaskDriver {
         }
         return switch (task.state()) {
             case WORKING -> collectReport(task);
-            case DRAINING -> advanceSeal(task, sequence);
+            case DRAINING -> isAborting ? advanceAbort(task) : advanceSeal(task, sequence);
             case SEALING -> areAllIn(task, TaskStatus.Stage.SEALED) ? task.withState(TaskRecord.State.FENCING) : task;
             case FENCING, FENCED, JUDGED -> throw new IllegalArgumentException(task.id() + " holds no lease");
         };
@@ -105,13 +106,17 @@ final class TaskDriver {
         isLoadWithheld = isWithheld;
     }
 
-    /** Returns whether the task has submitted no workflow yet, or has been quiet for {@code minQuiet}. */
-    boolean hasNothingToProve(TaskRecord task, Duration minQuiet) {
-        return (task.hasMainWork()
-                        && task.hasRunningItem()
-                        && areAll(task, status -> status.phaseCount() < Phase.SEQUENCE.indexOf(Phase.CONTROLS)))
-                || (task.state() == TaskRecord.State.DRAINING
-                        && areAll(task, status -> status.quietAccrued().compareTo(minQuiet) >= 0));
+    boolean hasSubmittedNothing(TaskRecord task) {
+        return task.hasMainWork()
+                && task.hasRunningItem()
+                && areAll(task, status -> status.phaseCount() < Phase.SEQUENCE.indexOf(Phase.CONTROLS));
+    }
+
+    /** Makes the members seal at once if all have been quiet for {@code minQuiet}, or if a predecessor has made one do so. */
+    void abortIfQuiet(TaskRecord task, Duration minQuiet) {
+        isAborting |= task.state() == TaskRecord.State.DRAINING
+                && (areAll(task, status -> status.quietAccrued().compareTo(minQuiet) >= 0)
+                        || statuses.values().stream().anyMatch(status -> status.stage() == TaskStatus.Stage.SEALED));
     }
 
     int computePhaseLimit(TaskRecord task) {
@@ -121,7 +126,7 @@ final class TaskDriver {
     TaskOrder createOrder(TaskRecord task, int memberIndex, boolean skipsWork) {
         TaskOrder.Goal goal = switch (task.state()) {
             case WORKING -> TaskOrder.Goal.WORK;
-            case DRAINING -> quietStatuses.isEmpty() ? TaskOrder.Goal.DRAIN : TaskOrder.Goal.PREPARE;
+            case DRAINING -> getDrainingGoal();
             case SEALING -> TaskOrder.Goal.SEAL;
             case FENCING, FENCED, JUDGED -> throw new IllegalArgumentException(task.id() + " holds no lease");
         };
@@ -140,6 +145,23 @@ final class TaskDriver {
                 computePhaseLimit(task),
                 skipsWork,
                 goal);
+    }
+
+    private TaskOrder.Goal getDrainingGoal() {
+        if (isAborting) {
+            return TaskOrder.Goal.ABORT;
+        }
+        return quietStatuses.isEmpty() ? TaskOrder.Goal.DRAIN : TaskOrder.Goal.PREPARE;
+    }
+
+    /** The failure tells this seal from one that followed a quiet window. */
+    private TaskRecord advanceAbort(TaskRecord task) {
+        return areAllIn(task, TaskStatus.Stage.SEALED)
+                ? task.withFailure(new Progress.Failure(
+                        Progress.Failure.Kind.HARNESS,
+                        "task %d was sealed early, because its run was aborted"
+                                .formatted(task.id().number())))
+                : task;
     }
 
     private boolean awaitsLoad(TaskRecord task) {

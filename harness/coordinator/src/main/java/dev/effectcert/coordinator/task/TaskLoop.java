@@ -206,10 +206,15 @@ public final class TaskLoop {
         if (!losses.isEmpty()) {
             return task.withFailure(new Progress.Failure(Progress.Failure.Kind.HARNESS, losses.getFirst()));
         }
-        // Any stall is on record after leaseTimeout, and a profile's window must not keep an aborted run on its agents.
-        return run.isAborted() && driver.hasNothingToProve(task, leaseTimeout)
-                ? task.withState(TaskRecord.State.FENCING)
-                : driver.advanceTask(task, sequence, activeNs, run.stallTimeout());
+        if (run.isAborted() && driver.hasSubmittedNothing(task)) {
+            return task.withState(TaskRecord.State.FENCING);
+        }
+        if (run.isAborted()) {
+            // Any stall is on record after leaseTimeout, and a profile's window must not keep an aborted run on its
+            // agents.
+            driver.abortIfQuiet(task, leaseTimeout);
+        }
+        return driver.advanceTask(task, sequence, activeNs, run.stallTimeout());
     }
 
     /** A failure that the engine causes, or that repeats in every attempt, would only recur in the run's other tasks. */

@@ -79,6 +79,30 @@ class TaskDriverTest {
                 .contains("did not close its streams");
     }
 
+    @Test
+    void shouldFenceAnAbortedTaskOnlyOnceEveryMemberHasSealed() {
+        acceptStatus(0, 1, TaskStatus.Stage.ACTIVE, 5);
+        acceptStatus(1, 1, TaskStatus.Stage.ACTIVE, 5);
+        driver.abortIfQuiet(TASK, Duration.ofSeconds(1));
+        assertThat(advanceTask(2)).isEqualTo(TaskOrder.Goal.DRAIN);
+
+        driver.abortIfQuiet(TASK, Duration.ZERO);
+        acceptStatus(0, 2, TaskStatus.Stage.SEALED, 5);
+        assertThat(advanceTask(3)).isEqualTo(TaskOrder.Goal.ABORT);
+
+        acceptStatus(1, 3, TaskStatus.Stage.SEALED, 5);
+        assertThat(driver.advanceTask(TASK, 4, 0, Duration.ofMinutes(1)).state())
+                .isEqualTo(TaskRecord.State.FENCING);
+    }
+
+    @Test
+    void shouldFinishTheAbortThatAPredecessorBegan() {
+        acceptStatus(0, 1, TaskStatus.Stage.SEALED, 5);
+        driver.abortIfQuiet(TASK, Duration.ofSeconds(1));
+
+        assertThat(advanceTask(2)).isEqualTo(TaskOrder.Goal.ABORT);
+    }
+
     private void acceptStatus(int memberIndex, long sequence, TaskStatus.Stage stage, long activityCount) {
         driver.acceptStatus(memberIndex, new TaskStatus(ID, stage, 0, activityCount, List.of()), sequence, 0);
     }

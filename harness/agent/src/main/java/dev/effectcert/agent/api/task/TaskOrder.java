@@ -28,6 +28,8 @@ public record TaskOrder(
         /** No item follows, and the quiet window begins. Aborts a prepared seal. */
         DRAIN,
         PREPARE,
-        SEAL
+        SEAL,
+        /** The run was aborted, so the member seals without the rest of its quiet window. */
+        ABORT
     }
 }

@@ -131,6 +131,12 @@ final class SimulatedDeployment implements TaskDeployment {
                 "is sealed without a quiet window");
     }
 
+    /** The model has no record of an abort, so it leaves the stream unclosed, which gives no coverage either. */
+    @Override
+    public void abortTask() {
+        stage = TaskStatus.Stage.SEALED;
+    }
+
     @Override
     public TaskStatus getStatus() {
         noteStall();
