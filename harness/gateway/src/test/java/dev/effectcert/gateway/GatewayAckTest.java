@@ -116,6 +116,19 @@ class GatewayAckTest extends GatewayFixture {
     }
 
     @Test
+    void shouldHoldTheWatermarkBackWhileAnAckIsOutstanding() throws Exception {
+        RawClient client = openClient();
+        client.sendBytes(formatAttempt("held"));
+        PendingResponse ack = heldResponses.take();
+        long heldNs = gateway.getRecorder().getTimeNs();
+        assertThat(gateway.findCompleteNs().join()).isLessThan(heldNs);
+
+        ack.sendResponse();
+
+        await().until(() -> gateway.findCompleteNs().join() > heldNs);
+    }
+
+    @Test
     void shouldRecordAckToClosedConnection() throws Exception {
         RawClient client = openClient();
         client.sendBytes(formatAttempt("held"));

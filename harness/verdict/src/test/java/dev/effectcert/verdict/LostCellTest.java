@@ -16,12 +16,14 @@ import dev.effectcert.evidence.event.ExperimentEvent.TracesPlanned;
 import dev.effectcert.evidence.event.ExperimentEvent.WorkflowTraced;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
+import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
 import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.RunEvent.LatencySample;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Precondition;
@@ -210,6 +212,20 @@ class LostCellTest {
         run.loseTask(LOST_TASK, 60_000);
 
         assertVerdict(Outcome.PASS, 0);
+    }
+
+    /** Each host has had 14 s of the 13 s that an outbox has, but both together only 12 s. */
+    @Test
+    void shouldAgeAMissingEffectWhileAnotherHostIsDisturbed() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        lostCell.startExperiment(SINGLE).submitAgain(0).endExperiment();
+        for (Sender host : List.of(A, B)) {
+            lostCell.advanceTime(5000)
+                    .addEvents(new MessageHeld(host, "poll", true, true, 0, false, MILLISECONDS.toNanos(2000)));
+        }
+        run.loseTask(LOST_TASK, 16_500);
+
+        assertVerdict(Outcome.RUNNER_BLOCKED, 1);
     }
 
     enum MissingProof {

@@ -36,6 +36,17 @@ class StallDetectorTest {
     }
 
     @Test
+    void shouldHoldTheWatermarkBackWhileAReadyHostIsSilent() {
+        sendTraffic(SENDER, 300);
+        recorder.timeNs = 5000;
+        assertThat(detector.findCompleteNs()).isEqualTo(300);
+
+        detector.stopDetection();
+        recorder.timeNs = 6000;
+        assertThat(detector.findCompleteNs()).isEqualTo(6000);
+    }
+
+    @Test
     void shouldRecordStallThatEndsWithExitAndIgnoreEarlierIncarnation() {
         sendTraffic(new Sender(3, 1), 400);
         recorder.timeNs = 600;

@@ -8,11 +8,13 @@ import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Measures how long a deployment without a full quiet window ran after a workflow's completion. Confined to one thread. */
@@ -20,14 +22,19 @@ final class MissingEffectAges {
     enum Age {
         /** The effect may still be in an outbox. */
         YOUNG,
-        /** It had enough time without a fault, but the engine was busy or slow in that time. */
+        /** Each host had enough time without a fault, but the engine was busy or slow in that time. */
         OVERDUE,
         /** The engine was idle and undisturbed for all of that time without a break, as in a quiet window. */
         LOST
     }
 
-    /** The periods in which no fault was active, and those of them in which the engine was also idle and responsive. */
-    private record Periods(List<TimeRange> undisturbed, List<TimeRange> idle) {}
+    /**
+     * Any host can have the effect in its outbox.
+     *
+     * @param undisturbedByHost the periods in which no fault is known to have touched the host
+     * @param idle the periods in which every host was provably undisturbed, idle and responsive
+     */
+    private record Periods(List<List<TimeRange>> undisturbedByHost, List<TimeRange> idle) {}
 
     private final RunHistory history;
     private final Completeness completeness;
@@ -53,34 +60,47 @@ final class MissingEffectAges {
                 .anyMatch(period -> later.intersectRange(period).getLengthNs() >= deliveryTimeoutNs)) {
             return Age.LOST;
         }
-        return later.measureOverlapNs(periods.undisturbed()) >= deliveryTimeoutNs ? Age.OVERDUE : Age.YOUNG;
+        return periods.undisturbedByHost().stream()
+                        .allMatch(undisturbed -> later.measureOverlapNs(undisturbed) >= deliveryTimeoutNs)
+                ? Age.OVERDUE
+                : Age.YOUNG;
     }
 
-    /** Any host can have the effect in its outbox, so the disturbances of all count. The result is on the clock of {@code agent}. */
+    /** The result is on the clock of {@code agent}. */
     private Periods listPeriods(int agent) {
         Clocks clocks = history.clocks();
-        Set<TimeRange> faults = new HashSet<>();
+        List<List<TimeRange>> undisturbedByHost = new ArrayList<>();
         Set<TimeRange> activity = new HashSet<>();
         Map<Integer, Set<Integer>> hostsByAgent = new HashMap<>();
-        for (Sender sender : history.incarnations().listAll()) {
-            int hostAgent = history.incarnations().getAgent(sender);
-            hostsByAgent.computeIfAbsent(hostAgent, _ -> new HashSet<>()).add(sender.host());
+        Map<Integer, List<Sender>> sendersByHost =
+                history.incarnations().listAll().stream().collect(Collectors.groupingBy(Sender::host));
+        sendersByHost.forEach((host, senders) -> {
+            int hostAgent = history.incarnations().getAgent(senders.getFirst());
+            hostsByAgent.computeIfAbsent(hostAgent, _ -> new HashSet<>()).add(host);
+            List<TimeRange> faults = new ArrayList<>();
             Stream.concat(
-                            new Disturbances(history).streamHostFacts(sender, hostAgent, TimeRange.UNBOUNDED),
+                            senders.stream()
+                                    .flatMap(sender -> new Disturbances(history)
+                                            .streamHostFacts(sender, hostAgent, TimeRange.UNBOUNDED)),
                             history.processFacts().streamCanaryLapses(hostAgent))
                     .forEach(fact -> (fact.kind().isNoise() && !fact.kind().isLabStall() ? activity : faults)
                             .add(clocks.convertRange(fact.period(), fact.agent(), agent)));
             Stream.concat(
-                            history.streams().listSlowAckPeriods(sender.host()).stream(),
-                            history.streams().getRefusalPeriods().getPeriodsByStep(sender.host()).values().stream())
+                            history.streams().listSlowAckPeriods(host).stream(),
+                            history.streams().getRefusalPeriods().getPeriodsByStep(host).values().stream())
                     .forEach(period -> faults.add(clocks.convertRange(period, hostAgent, agent)));
-        }
+            activity.addAll(faults);
+            long endNs = history.streams()
+                    .findLastRecord(hostAgent)
+                    .map(last -> clocks.convertTime(last, agent).minNs())
+                    .orElse(0L);
+            undisturbedByHost.add(new TimeRange(0, endNs).subtractRanges(faults));
+        });
         hostsByAgent.forEach((hostAgent, hosts) -> history.streams()
                 .listAttemptPeriods(hosts)
                 .forEach(period -> activity.add(clocks.convertRange(period, hostAgent, agent))));
-        activity.addAll(faults);
-        TimeRange complete = new TimeRange(0, completeness.getLimitNs(agent));
         return new Periods(
-                complete.subtractRanges(List.copyOf(faults)), complete.subtractRanges(List.copyOf(activity)));
+                undisturbedByHost,
+                new TimeRange(0, completeness.getLimitNs(agent)).subtractRanges(List.copyOf(activity)));
     }
 }
