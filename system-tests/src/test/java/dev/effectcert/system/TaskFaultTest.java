@@ -1,5 +1,7 @@
 package dev.effectcert.system;
 
+import dev.effectcert.coordinator.RunFiles;
+
 import static dev.effectcert.system.CoordinatorTakeoverTest.EXPERIMENT_PROFILE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +75,33 @@ class TaskFaultTest {
         }
     }
 
+    /** The first agent's hosts take over the steps that were in flight on the second, whose exits have no record. */
+    @Test
+    void shouldPassAnEngineThatRepeatsTheStepsOfALostMember() throws Exception {
+        Path manifest = CommandProcess.LAUNCHER.resolveSibling("engines/variants/effectively-once.yaml");
+        AtomicBoolean isRestarted = new AtomicBoolean();
+        try (DaemonLab lab = new DaemonLab(directory)) {
+            RunRegistration run = lab.createRegistration(
+                    "run-1", manifest, TestProfiles.readFewScenarios() + DaemonLab.NARROW_RACES);
+            RunFiles files = lab.createFiles(
+                    manifest.toString(), manifest.getParent(), Files.createDirectory(directory.resolve("out")));
+            Consumer<RunProgress> listener = progress -> {
+                if (progress.stage().equals("load")
+                        && progress.counts().effects()
+                                > run.description().profile().steps() / 3
+                        && !isRestarted.getAndSet(true)) {
+                    lab.restartSecondAgent();
+                }
+            };
+            try (RunExecution execution = lab.createExecution(lab.acquireCoordinator(), run, files, listener)) {
+                Verdict verdict = execution.executeRun().verdict();
+
+                assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
+                assertThat(verdict.coverage().tasks().discarded()).isPositive();
+            }
+        }
+    }
+
     @Test
     void shouldFailEndlessRedeliveryAlthoughAnAgentIsLostAtTheSeal() throws Exception {
         Path manifest = CommandProcess.LAUNCHER.resolveSibling("engines/variants/endless-redelivery.yaml");
@@ -127,7 +156,7 @@ class TaskFaultTest {
 
         assertThat(verdict.outcome()).as(verdict.summary()).isEqualTo(Outcome.PASS);
         assertThat(lab.listTasks(run))
-                .filteredOn(task -> !task.hasCompleteSeal())
+                .filteredOn(task -> !task.hasCompleteSeal() || task.failure() != null)
                 .isNotEmpty()
                 .allMatch(lab::isOnSecondAgent);
         assertThat(lab.listTasks(run).stream()
