@@ -1,12 +1,11 @@
 package dev.effectcert.system;
 
-import dev.effectcert.coordinator.RunFiles;
-
 import static dev.effectcert.system.CoordinatorTakeoverTest.EXPERIMENT_PROFILE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.agent.api.task.TaskOrder;
 import dev.effectcert.coordinator.RunExecution;
+import dev.effectcert.coordinator.RunFiles;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.coordinator.task.TaskRecord;
@@ -81,8 +80,8 @@ class TaskFaultTest {
         Path manifest = CommandProcess.LAUNCHER.resolveSibling("engines/variants/effectively-once.yaml");
         AtomicBoolean isRestarted = new AtomicBoolean();
         try (DaemonLab lab = new DaemonLab(directory)) {
-            RunRegistration run = lab.createRegistration(
-                    "run-1", manifest, TestProfiles.readFewScenarios() + DaemonLab.NARROW_RACES);
+            RunRegistration run =
+                    lab.createRegistration("run-1", manifest, TestProfiles.readFewScenarios() + DaemonLab.NARROW_RACES);
             RunFiles files = lab.createFiles(
                     manifest.toString(), manifest.getParent(), Files.createDirectory(directory.resolve("out")));
             Consumer<RunProgress> listener = progress -> {
