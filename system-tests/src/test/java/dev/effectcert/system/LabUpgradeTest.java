@@ -66,7 +66,7 @@ class LabUpgradeTest {
             assertThat(client.awaitRun(runs.get(1).runId(), _ -> {}).attempt()).isEqualTo(2);
             Path interrupted = fetchRun(client, client.getRun(runs.get(1).runId()));
 
-            assertUnjudged(interrupted);
+            assertUnjudged(interrupted, 3);
 
             for (RunStatus run : runs.subList(1, 3)) {
                 RunStatus last = client.awaitRun(run.runId(), _ -> {});
@@ -130,16 +130,18 @@ class LabUpgradeTest {
                     "the end of the interrupted run",
                     () -> client.getRun(interruptedId).state().isFinal());
             RunStatus interrupted = client.getRun(interruptedId);
-            assertUnjudged(fetchRun(client, interrupted));
+            // From version 5 on the unclosed streams are those of a lost task, which is part of an intact run.
+            assertUnjudged(fetchRun(client, interrupted), rulesVersion < 5 ? 3 : 0);
             assertThat(interrupted.completion().rerunId()).isNotNull();
         }
     }
 
-    private void assertUnjudged(Path output) throws Exception {
+    private void assertUnjudged(Path output, int explainExitCode) throws Exception {
         assertThat(readVerdict(output).outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
         assertThat(readVerdict(output).summary()).contains("the lab was upgraded");
         assertThat(readVerdict(output).requirements()).allMatch(row -> row.reason() == Reason.NOT_JUDGED);
-        assertThat(runCommand(directory, "explain " + output + " 0", 3).readStdout())
+        assertThat(runCommand(directory, "explain " + output + " 0", explainExitCode)
+                        .readStdout())
                 .contains("delivered effect 1");
     }
 
