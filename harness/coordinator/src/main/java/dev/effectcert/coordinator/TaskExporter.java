@@ -36,8 +36,9 @@ final class TaskExporter {
     private static final Logger LOG = LoggerFactory.getLogger(TaskExporter.class);
     // The export waits for a prefetch.
     private static final Duration JUDGMENT_TIMEOUT = Duration.ofMinutes(2);
-    // A prefetch can wait for a replica that does not answer, so none must be running at the seal.
-    private static final int MAX_DRAINING_PREFETCH_COUNT = 2;
+    // A prefetch can wait for a replica that does not answer and delay the seal, so those of a quiet window are rare.
+    private static final int FIRST_DRAINING_PREFETCH_COUNT = 2;
+    private static final Duration DRAINING_PREFETCH_INTERVAL = Duration.ofSeconds(15);
     private static final long MAX_WARM_UP_STEPS = 3_000_000;
     private static final AtomicLong LARGEST_WARM_UP = new AtomicLong();
 
@@ -46,6 +47,7 @@ final class TaskExporter {
     private volatile @Nullable ProvisionalJudge provisionalJudge;
     private volatile CellTraits releasedTraits = CellTraits.NONE;
     private int drainingPrefetchCount;
+    private long lastPrefetchNs;
     private boolean isFenced;
     private @Nullable Bundle completeExport;
 
@@ -110,9 +112,13 @@ final class TaskExporter {
 
     /** Copies the new records, and returns a violation among all so far. Blocks. */
     synchronized Optional<Finding> prefetchEvidence(boolean isDraining) throws InterruptedException {
-        if (isFenced || (isDraining && ++drainingPrefetchCount > MAX_DRAINING_PREFETCH_COUNT)) {
+        boolean isDue = !isDraining
+                || ++drainingPrefetchCount <= FIRST_DRAINING_PREFETCH_COUNT
+                || System.nanoTime() - lastPrefetchNs >= DRAINING_PREFETCH_INTERVAL.toNanos();
+        if (isFenced || !isDue) {
             return Optional.empty();
         }
+        lastPrefetchNs = System.nanoTime();
         try {
             EvidenceSource unsealed = new HeapLimitedEvidence(witness.exportUnsealed(writer, this::addRecord));
             ProvisionalJudge judge = provisionalJudge;
