@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.cli.offline.DefectCollector;
 import dev.effectcert.cli.offline.StoredRun;
+import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.lab.archive.ArchiveExtractor;
 import dev.effectcert.protocol.Json;
@@ -13,12 +14,15 @@ import dev.effectcert.report.EvidenceExport;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.RunVerifier;
 import dev.effectcert.report.SigningKey;
+import dev.effectcert.report.UpgradedVerdict;
 import dev.effectcert.report.VerificationKey;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Finding;
+import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Requirement;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.result.ExperimentResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -83,6 +87,36 @@ class CompatibilityTest {
                         .rulesVersion())
                 .as("run scripts/record-fixture, after raising the version if %s is released", version)
                 .isEqualTo(Verdict.RULES_VERSION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.5.0-fail, FAIL", "0.5.0-pass, RUNNER_BLOCKED", "0.4.0-fail, RUNNER_BLOCKED"})
+    void shouldKeepTheDuplicateOfARunThatAnUpgradeInterrupted(String name, Outcome expectedOutcome) throws IOException {
+        Path output = extractFixture(FIXTURE_DIRECTORY.resolve(name + ".tar.gz"));
+        Bundle evidence = RunOutput.openEvidence(output);
+
+        Verdict verdict = UpgradedVerdict.createVerdict(evidence, () -> Judge.judgeEvidence(evidence));
+
+        assertThat(verdict.outcome()).isEqualTo(expectedOutcome);
+        assertThat(verdict.coverage().tasks()).isNull();
+        RunOutput.writeFiles(
+                output, verdict.encodeJson(), SigningKey.generate(), new RunCommands("engine.yaml", output));
+        assertThat(RunVerifier.verifyDirectory(output, null).problems()).isEmpty();
+    }
+
+    @Test
+    void shouldListAnyOtherViolationOfAnInterruptedRunAsUndecided() throws IOException {
+        Bundle evidence = RunOutput.openEvidence(extractFixture(FIXTURE_DIRECTORY.resolve("0.5.0-fail.tar.gz")));
+        byte[] judged = new String(Judge.judgeEvidence(evidence).encodeJson(), StandardCharsets.UTF_8)
+                .replace("repeated-effect", "unjustified-repeat")
+                .getBytes(StandardCharsets.UTF_8);
+
+        Verdict verdict = UpgradedVerdict.createVerdict(evidence, () -> Verdict.decodeJson(judged));
+
+        assertThat(verdict.outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+        assertThat(verdict.coverage().tasks().undecidedFindings().getFirst())
+                .returns("U1", Finding::id)
+                .returns(Reason.UNJUSTIFIED_REPEAT, Finding::reason);
     }
 
     @ParameterizedTest

@@ -14,6 +14,7 @@ import dev.effectcert.registry.RunRegistration;
 import dev.effectcert.report.RunOutput;
 import dev.effectcert.report.SigningKey;
 import dev.effectcert.report.UnjudgedVerdict;
+import dev.effectcert.report.UpgradedVerdict;
 import dev.effectcert.transport.Address;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
@@ -167,12 +168,11 @@ public final class RunExecution implements AutoCloseable {
     }
 
     private Verdict judgeEvidence(Bundle evidence) throws InterruptedException {
-        if (!evidence.hasCurrentFormat()) {
-            return UnjudgedVerdict.createAbandoned(evidence);
-        }
         return runLimited(Task.JUDGMENT, () -> {
                     reporter.reportStage("judging");
-                    return judge.judgeRun(evidence);
+                    return evidence.hasCurrentFormat()
+                            ? judge.judgeRun(evidence)
+                            : UpgradedVerdict.createVerdict(evidence, () -> judge.judgeRun(evidence));
                 })
                 .orElseGet(() -> UnjudgedVerdict.createAbandoned(evidence));
     }

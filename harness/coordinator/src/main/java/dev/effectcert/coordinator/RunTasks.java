@@ -91,13 +91,14 @@ final class RunTasks {
             coordinator.storeRun(createRun(executionIndex));
         }
         files.recordStart(executionIndex);
+        // The abort comes first, so that no step of the loop can start a task of the earlier release.
+        if (files.predatesUpgrade()) {
+            coordinator.updateRun(runId, run -> run.withAbort(UPGRADE));
+        }
         coordinator.submitRun(
                 store.findRun(runId).orElseThrow(),
                 Math.multiplyExact(executionIndex, TASK_NUMBERS_PER_EXECUTION),
                 calls);
-        if (files.predatesUpgrade()) {
-            coordinator.updateRun(runId, run -> run.withAbort(UPGRADE));
-        }
         try {
             IdleTimer idleTimer = new IdleTimer(coordinator.getContext().outageTimeout());
             int unreportedPollCount = 0;

@@ -154,7 +154,11 @@ public final class RunVerifier {
 
     private static Verdict reproduceVerdict(Verdict stored, Bundle evidence) {
         if (!evidence.hasCurrentFormat()) {
-            return UnjudgedVerdict.createAbandoned(evidence);
+            boolean hasFindings =
+                    !UnjudgedVerdict.isAbandoned(stored) || stored.coverage().tasks() != null;
+            return stored.rulesVersion() == Verdict.RULES_VERSION && hasFindings
+                    ? UpgradedVerdict.createVerdict(evidence, () -> Judge.judgeEvidence(evidence))
+                    : UnjudgedVerdict.createAbandoned(evidence);
         }
         if (UnjudgedVerdict.isCancelled(stored)) {
             return UnjudgedVerdict.applyCancellation(Judge.judgeEvidence(evidence));
