@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
 import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.RunEvent.DiskDelayed;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.StartFailed;
@@ -41,6 +42,22 @@ class LabStallTest {
                 .stallHost(A, 200, 8900)
                 .stallAgent(200, 8900)
                 .assertReasons(BOUNDED_REDELIVERY, Reason.HARNESS_STALLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, 2000, REPEAT_DURING_LAB_NOISE",
+        "true, 9000, UNDETERMINED_REPEAT",
+        "false, 2000, UNJUSTIFIED_REPEAT"
+    })
+    void shouldChargeADoubtToASlowDiskOnlyIfItOverlapsTheWait(boolean hasWait, long delayEndMs, Reason expected) {
+        var script = RepeatScripts.scriptRepeat(3000)
+                .addEvent(delayEndMs, new DiskDelayed(MILLISECONDS.toNanos(1800), MILLISECONDS.toNanos(800)));
+        if (hasWait) {
+            script.delayService(A, "commit", 200, 2900, 900);
+        }
+
+        script.assertRepeat(expected);
     }
 
     @Test

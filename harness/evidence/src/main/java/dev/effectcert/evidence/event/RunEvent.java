@@ -29,6 +29,12 @@ public sealed interface RunEvent extends Event {
     /** A synchronous write to the disk of the engine's data has waited for the {@code durationNs} before this record. */
     record DiskStalled(long durationNs) implements RunEvent, LabStall {}
 
+    /**
+     * In the {@code durationNs} before this record, the test writes to the disk of the engine's data took {@code delayNs} in all. None
+     * stalled, but a store's queue adds such delays up. This only says whose noise a wait was.
+     */
+    record DiskDelayed(long durationNs, long delayNs) implements RunEvent {}
+
     /** In the {@code durationNs} before this record, a thread that computes would have waited {@code delayNs} for a processor. */
     record SchedulingDelayed(long durationNs, long delayNs) implements RunEvent {}
 

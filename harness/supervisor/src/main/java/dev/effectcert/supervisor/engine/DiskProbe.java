@@ -28,14 +28,19 @@ public final class DiskProbe {
      */
     public static void recordStalls(
             Path directory, Duration threshold, Recorder recorder, Consumer<Duration> stallListener) {
+        DiskDelayMonitor delays = new DiskDelayMonitor(threshold, recorder);
         while (true) {
             // The stall can have begun as soon as the previous probe had ended.
             long startNs = recorder.getTimeNs();
             Waits.sleepFor(threshold.dividedBy(PROBES_PER_THRESHOLD));
             FutureTask<Boolean> write = new FutureTask<>(() -> writeFile(directory.resolve(FILE_NAME)), true);
             // A write to a disk that hangs cannot be interrupted.
+            long writeStartNs = recorder.getTimeNs();
             Thread.startVirtualThread(write);
             boolean isStalled = !Waits.awaitCompletion(write, threshold);
+            if (!isStalled) {
+                delays.addWrite(recorder.getTimeNs() - writeStartNs);
+            }
             // A stall is also recorded while it lasts, because the run may be sealed before it ends.
             while (isStalled) {
                 isStalled = !write.isDone();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.Recorder;
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.event.RunEvent.DiskDelayed;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.supervisor.task.TaskScope;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,20 @@ class DiskProbeTest implements Recorder {
             assertThat(((DiskStalled) events.take()).durationNs()).isGreaterThan(firstNs);
         }
         assertThat(Files.readAllBytes(file)).hasSize(1);
+    }
+
+    @Test
+    void shouldRecordWritesThatAreSlowOnAverage() {
+        DiskDelayMonitor delays = new DiskDelayMonitor(Duration.ofNanos(1000), this);
+        LongStream.of(300, 10, 10, 10).forEach(delays::addWrite);
+        assertThat(events).isEmpty();
+
+        LongStream.of(150, 50, 150, 50).forEach(delays::addWrite);
+
+        assertThat(events)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        DiskDelayed.class, delay -> assertThat(delay.delayNs()).isEqualTo(400));
     }
 
     @Override

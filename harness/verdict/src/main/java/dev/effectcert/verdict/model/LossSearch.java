@@ -21,7 +21,8 @@ public record LossSearch(RunHistory history, StepRecords step, Premises premises
         long candidateCount = executions.stream().mapToLong(List::size).sum();
         long maxTries = Math.min(Tolerances.MAX_TRIES, Tolerances.MAX_TRIES_PER_CANDIDATE * candidateCount);
         return switch (Matcher.matchExecutions(executions, succession, maxTries)) {
-            case Matcher.Assignment(Chain chain) -> new Matcher.Assignment<>(Match.create(chain, premises.timeouts()));
+            case Matcher.Assignment(Chain chain) ->
+                new Matcher.Assignment<>(Match.create(chain, premises.timeouts(), history));
             case Matcher.Counterexample(int lossCount)
             when !succession.isCutShort() -> new Matcher.Counterexample<>(lossCount);
             default -> new Matcher.Undecided<>();
@@ -44,7 +45,8 @@ public record LossSearch(RunHistory history, StepRecords step, Premises premises
                         .stream()
                         .map(chain::withLoss))
                 .findFirst()
-                .<Matcher.Result<Match>>map(chain -> new Matcher.Assignment<>(Match.create(chain, premises.timeouts())))
+                .<Matcher.Result<Match>>map(
+                        chain -> new Matcher.Assignment<>(Match.create(chain, premises.timeouts(), history)))
                 .orElseGet(() -> succession.isCutShort() ? new Matcher.Undecided<>() : new Matcher.Counterexample<>(0));
     }
 }
