@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class LostTaskSimulationTest {
     private static final int SEED_COUNT = Integer.getInteger("simulation.count", 1500);
     private static final int CUT_COUNT = 3;
+    private static final List<TaskEnding> ENDINGS = List.of(TaskEnding.values());
 
     private record StepReason(int step, Reason reason) {}
 
@@ -67,7 +68,7 @@ class LostTaskSimulationTest {
                     .collect(Collectors.groupingBy(record -> record.id().agent(), Collectors.counting()));
             Set<StepReason> violations = Set.of();
             for (double share : random.doubles(CUT_COUNT).sorted().toArray()) {
-                TaskEnding ending = TaskEnding.values()[random.nextInt(TaskEnding.values().length)];
+                TaskEnding ending = ENDINGS.get(random.nextInt(ENDINGS.size()));
                 List<EvidenceRecord> prefix = records.stream()
                         .filter(record -> record.id().sequence()
                                 < share * recordCounts.get(record.id().agent()))
