@@ -96,13 +96,13 @@ public record HoldTimes(Plan plan) {
                 : getExpiryTime();
     }
 
-    /** Returns the age of the first effect at the point in a wait. That step is then settled, and an unrenewed lease on the wait has ended. */
+    /** Returns the age of the first effect at the point in a wait. That step is then settled, and any recovery that takes the wait for an orphan has begun. */
     public Duration getWaitPointTime(@Nullable WaitKind kind) {
         return switch (kind) {
             case null -> Duration.ZERO;
             case SHORT_TIMER -> Duration.ZERO;
             case TICK -> getSettlementHold();
-            case SIGNAL, LONG_TIMER -> Collections.max(List.of(getSettlementHold(), getLeaseBound()));
+            case SIGNAL, LONG_TIMER -> Collections.max(List.of(getSettlementHold(), getHoldTimeout()));
         };
     }
 

@@ -31,7 +31,8 @@ class RequiredHoldsTest {
                 Guarantee.EXACTLY_ONCE,
                 List.of("."),
                 List.of(),
-                new Timings(hasTakeover ? Duration.ofSeconds(1) : null, DEADLINE, Duration.ofSeconds(1), DEADLINE, null),
+                new Timings(
+                        hasTakeover ? Duration.ofSeconds(1) : null, DEADLINE, Duration.ofSeconds(1), DEADLINE, null),
                 new HostSpec(List.of("host"), Map.of(), 2, Duration.ofSeconds(5)),
                 List.of());
         HoldTimes times = new HoldTimes(Plan.create(1, Profiles.load(Profiles.QUICK), manifest));
@@ -42,7 +43,8 @@ class RequiredHoldsTest {
                 if (injection.point().kind() == Point.Kind.GATE
                         && (injection.action() == ActionKind.HOLD_STEP
                                 || injection.action() == ActionKind.UPGRADE_OTHER_HOST)) {
-                    holds.add(RequiredHolds.forInjection(times, experiment, index).ownerHold());
+                    holds.add(
+                            RequiredHolds.forInjection(times, experiment, index).ownerHold());
                 }
             }
         }

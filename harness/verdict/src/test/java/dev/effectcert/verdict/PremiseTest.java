@@ -158,6 +158,24 @@ class PremiseTest {
         assertThat(applyAfter(script, script.times.getSettlementHold())).isEqualTo(Status.LANDED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldCountOnlyAResendThatPrecedesThePoint(boolean isBeforePoint) {
+        Script script = startSecondStep(LEASE);
+        Attempt resend = new Attempt(0, A, "step0", "first0", "first0", "");
+        script.waitFor(script.times.getSettlementHold());
+        if (isBeforePoint) {
+            script.addEvents(resend);
+        }
+        script.applyAction()
+                .releaseAction()
+                .addEvents(resend)
+                .waitFor(script.times.getLeaseBound())
+                .finishStep(1);
+
+        assertThat(script.endExperiment()).isEqualTo(isBeforePoint ? Status.PREMISE_NOT_MET : Status.LANDED);
+    }
+
     @Test
     void shouldDenyAPassIfOnlyTheExpiryTimePassedWithoutTakeover() {
         Script script = startSecondStep(NO_TAKEOVER);

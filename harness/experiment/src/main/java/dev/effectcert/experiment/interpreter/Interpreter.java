@@ -295,10 +295,10 @@ final class Interpreter implements CellListener, MessageInterceptor {
         }
         if (workflow.addEffect(workflow.toStepIndex(attempt.step()))) {
             waits.observeEffect();
-            setup.observeEffect();
             sinceEffect.restart();
             sinceProgress.restart();
         }
+        setup.observeAttempt();
         passEffect(new StoredEffect(attempt, ack, new Stopwatch(cell.getRecorder())));
     }
 

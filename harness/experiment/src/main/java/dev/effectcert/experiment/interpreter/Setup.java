@@ -9,6 +9,7 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Precondition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ final class Setup {
     private final BackgroundWorkflows background;
     private final int hostCount;
     private final List<Gate> settlingGates = new ArrayList<>();
-    private final Stopwatch sinceLatestEffect;
+    private final Stopwatch sinceLatestAttempt;
     private final boolean awaitsOutbox;
     private boolean isComplete;
 
@@ -31,7 +32,7 @@ final class Setup {
         this.times = times;
         this.background = background;
         hostCount = cell.getHostCount();
-        sinceLatestEffect = new Stopwatch(cell.getRecorder());
+        sinceLatestAttempt = new Stopwatch(cell.getRecorder());
         List<Injection> injections = experiment.injections();
         awaitsOutbox = experiment.precondition() == Precondition.NONE && needsEmptyOutbox(injections, isTraced);
         isComplete = !awaitsOutbox
@@ -76,8 +77,8 @@ final class Setup {
         }
     }
 
-    void observeEffect() {
-        sinceLatestEffect.restart();
+    void observeAttempt() {
+        sinceLatestAttempt.restart();
     }
 
     /** Returns whether a gate is held only until the steps before it are settled, which can outlast {@code recoveryDeadline}. */
@@ -120,9 +121,14 @@ final class Setup {
         isComplete = awaitsOutbox
                 ? (effectCount >= gate.step() && sinceEffect.hasReached(times.getSettleTime()))
                         || gate.age().hasReached(times.getHeartbeatTime())
-                // With an outbox, the earlier steps can have their effects after this gate entry.
-                : gate.age().hasReached(times.getSettlementHold())
-                        && sinceLatestEffect.hasReached(times.getSettlementHold());
+                : areEarlierStepsSettled(gate);
         return isComplete ? Optional.of(settlingGates.getLast()) : Optional.empty();
+    }
+
+    /** The judge counts from a step's last attempt, which an outbox or a resend can send after the entry. Endless resends settle nothing. */
+    private boolean areEarlierStepsSettled(Gate gate) {
+        Duration hold = times.getSettlementHold();
+        return gate.age().hasReached(hold)
+                && (sinceLatestAttempt.hasReached(hold) || gate.age().hasReached(hold.plus(times.getRetryTimeout())));
     }
 }

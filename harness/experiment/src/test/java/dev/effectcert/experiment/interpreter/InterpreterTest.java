@@ -379,6 +379,22 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldSettleAStepOnlyAfterItsResend() {
+        FakeCell cell = new FakeCell(
+                Precondition.SETTLED_STEP,
+                new Injection(Point.atStep(Point.Kind.GATE, 1), ActionKind.CRASH_HOST, Release.AT_ONCE));
+        cell.storeEffect(0, 0);
+        cell.enterGate(0, 1);
+        cell.advanceClock(3000);
+        cell.storeEffect(0, 0);
+
+        cell.advanceClock(4240);
+        assertThat(cell.calls).doesNotContain("crash 0");
+        cell.advanceClock(10);
+        assertThat(cell.calls).contains("crash 0");
+    }
+
+    @Test
     void shouldEndAFaultAfterTheExpiryTimeOnceASuccessorHasAppeared() {
         FakeCell cell = new FakeCell(new Injection(GATE, ActionKind.PARTITION_HOST, Release.PAST_TIMEOUTS));
         cell.enterGate(0, 0);

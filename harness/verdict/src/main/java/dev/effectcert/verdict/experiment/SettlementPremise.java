@@ -76,7 +76,13 @@ final class SettlementPremise {
                 .filter(records::isTestedStep)
                 .distinct();
         if (isInWait) {
-            return sentSteps.limit(1);
+            // A resend postpones the settlement, and the harness cannot prolong a timer for it.
+            return sentSteps
+                    .limit(1)
+                    .filter(step -> records.streamEvents(Attempt.class)
+                                    .filter(attempt -> attempt.event().step() == step && attempt.timeNs() <= pointNs)
+                                    .count()
+                            == 1);
         }
         PlannedWorkflow workflow = records.getTestedWorkflow();
         List<Integer> dependencies = workflow.getDependencies(workflow.firstStep() + point.computeLatestGate());

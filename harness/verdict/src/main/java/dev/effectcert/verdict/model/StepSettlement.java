@@ -11,14 +11,14 @@ public final class StepSettlement {
 
     private StepSettlement() {}
 
-    /** Returns whether the proven facts settle {@code step}, which has an attempt, by the time of {@code record} of the same agent. */
+    /** Returns whether the proven facts settle {@code step}, which has an earlier attempt, by the time of {@code record} of the same agent. */
     public static boolean isSettledAt(RunHistory history, StepRecords step, EvidenceRecord record) {
         Attempt first = step.getAttempts().getFirst().event();
         // The judge selects only the facts before a step's last attempt.
         Attempt repeat =
                 new Attempt(first.step(), first.sender(), first.logicalId(), REPEAT_ID, REPEAT_ID, first.payload());
-        StepRecords repeated =
-                step.withRecord(new EvidenceRecord(record.id(), record.timeNs(), repeat), history.steps());
+        StepRecords repeated = step.selectAttempts(attempt -> attempt.timeNs() <= record.timeNs(), history.steps())
+                .withRecord(new EvidenceRecord(record.id(), record.timeNs(), repeat), history.steps());
         Premises premises = Premises.createProven(history.plan());
         return new ExecutorFinder(history, repeated, premises)
                 .listExecutions(new EngineTraits(false, false, false, 0)).stream()
