@@ -145,6 +145,16 @@ class MainTaskTest {
         assertVerdictWithSecondTask(expected, expectedUndecidedCount);
     }
 
+    /** Agent 0 may only have been cut off from the witnesses, while its services went on. */
+    @Test
+    void shouldNotLetTheLossOfTheServicesAgentExplainARepeatOnAnother() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        first.scriptLoadStep().sendEffect(History.REMOTE, "first", 3000).sendEffect(History.REMOTE, "second", 3100);
+        loseFirst(1000, 10_000);
+
+        assertVerdictWithSecondTask(Outcome.RUNNER_BLOCKED, 1);
+    }
+
     /** The lease is 2 s. */
     @ParameterizedTest
     @CsvSource({"true, SETTLED, PASS", "false, BLOCKED, RUNNER_BLOCKED"})

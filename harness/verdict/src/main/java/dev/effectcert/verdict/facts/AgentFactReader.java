@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds to the {@link ProcessFacts} what a freeze or the early end of an agent did to all of its processes. */
 public final class AgentFactReader {
@@ -65,9 +66,11 @@ public final class AgentFactReader {
     public void addFacts(int agent) {
         addFreezes(agent);
         records.findLastRecord(agent).ifPresent(last -> {
-            findKill(agent)
-                    .or(() -> Optional.of(last).filter(_ -> isLost(agent)))
-                    .ifPresent(this::addExits);
+            Optional<EvidenceRecord> kill = findKill(agent);
+            kill.or(() -> Optional.of(last).filter(_ -> isLost(agent))).ifPresent(this::addExits);
+            // A loss proves no outage. An agent that reaches no witness still serves the hosts of the others.
+            kill.filter(_ -> runsServices(agent))
+                    .ifPresent(end -> facts.addFact(createEnd(Kind.SERVICE_OUTAGE, null, end)));
             addOpenHolds(last);
         });
     }
@@ -121,17 +124,17 @@ public final class AgentFactReader {
                 || !log.listEvents(TaskAborted.class, agent).isEmpty();
     }
 
-    /** The exits follow {@code end}, and so cannot explain it. */
     private void addExits(EvidenceRecord end) {
-        int agent = end.id().agent();
-        TimeRange period = new TimeRange(end.timeNs() + 1, TimeRange.INFINITY_NS);
         incarnations.listAll().stream()
-                .filter(sender -> incarnations.getAgent(sender) == agent
+                .filter(sender -> incarnations.getAgent(sender) == end.id().agent()
                         && incarnations.getLifetime(sender).maxNs() > end.timeNs())
-                .forEach(sender -> facts.addFact(new Fact(Kind.EXIT, sender, agent, period, List.of(end.id()))));
-        if (runsServices(agent)) {
-            facts.addFact(new Fact(Kind.SERVICE_OUTAGE, null, agent, period, List.of(end.id())));
-        }
+                .forEach(sender -> facts.addFact(createEnd(Kind.EXIT, sender, end)));
+    }
+
+    /** The fact follows {@code end}, and so cannot explain it. */
+    private static Fact createEnd(Kind kind, @Nullable Sender sender, EvidenceRecord end) {
+        TimeRange period = new TimeRange(end.timeNs() + 1, TimeRange.INFINITY_NS);
+        return new Fact(kind, sender, end.id().agent(), period, List.of(end.id()));
     }
 
     /** A hold gets its {@link MessageHeld} at its release. One of an interrupted experiment lasted until {@code last}. */
