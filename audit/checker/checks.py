@@ -54,6 +54,7 @@ RUN_CHECKS: list[Callable[[History, Run], Iterator[str]]] = [
     accuracy.check_incomplete_evidence_blocks,
     accuracy.check_expected_outcome,
     permanence.check_single_repeat_outcome,
+    permanence.check_rerun_names_undecided_finding,
     reproducibility.check_run_follows_printed_plan,
     scenarios.check_pass_needs_every_scenario,
     scenarios.check_scenario_counts,

@@ -1,5 +1,6 @@
 """A recorded violation is permanent, and doubt never passes: the runs whose engine repeats one step, once."""
 
+import json
 from collections.abc import Iterator
 
 from audit.checker.history import History, Run
@@ -23,7 +24,8 @@ def is_repeat_proven(history: History, run: Run) -> bool:
         end_time = call.response_time + FINALITY_S
         return not (run.limit_time and run.limit_time < end_time) and not any(
             fault.start_time < end_time
-            and call.sent_time < fault.end_time
+            # A healthy agent can still be reconnecting to the witnesses, and then learn that its task was revoked.
+            and call.sent_time < fault.end_time + FINALITY_S
             and (set(fault.nodes) & set(history.agents) or history.count_shards_without_majority(fault))
             for fault in history.faults
         )
@@ -47,3 +49,12 @@ def check_single_repeat_outcome(history: History, run: Run) -> Iterator[str]:
             allowed.discard("pass")
     if run.outcome not in allowed:
         yield f"expected one of {sorted(allowed)} after {len(repeats)} requests of a repeat: {run.verdict['summary']}"
+
+
+def check_rerun_names_undecided_finding(history: History, run: Run) -> Iterator[str]:
+    reruns = [other for other in history.runs if other.run_id == run.rerun_id and other.outcome == "pass"]
+    if any(call.is_acked_effect for call in find_commanded_repeats(run)):
+        for rerun in reruns:
+            exclusions = json.loads((rerun.output_directory / "certificate.json").read_bytes()).get("exclusions", [])
+            if not any(f"Run {run.run_id}," in exclusion for exclusion in exclusions):
+                yield f"its repeat was acknowledged, but the certificate of the passing rerun {rerun.run_id} omits it"

@@ -46,6 +46,12 @@ class PermanenceTest(HistoryTestCase):
         self.add_repeat()
         self.assertIn("check_single_repeat_outcome", [entry.check_name for entry in find_violations(self.history)])
 
+    def test_reports_passing_rerun_that_omits_repeat(self):
+        add_stored_call(self.failed.main_task, build_effect_call(0, COMMANDED_EXECUTION_ID, REPEAT_TIME))
+        self.failed.rerun_id = self.passed.run_id
+        names = [entry.check_name for entry in find_violations(self.history)]
+        self.assertIn("check_rerun_names_undecided_finding", names)
+
     def test_reports_round_without_proven_repeat(self):
         self.history.rounds = {Round.REPEATS}
         self.assertEqual(len(list(check_history_not_vacuous(self.history))), 3)
