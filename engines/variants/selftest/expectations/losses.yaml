@@ -7,3 +7,5 @@ engines:
   - {engine: "reference:pushing-lock-service", outcome: pass, experiment: experiments/pause-lock-service.json}
   - {engine: "reference:effectively-once-restored-trigger", outcome: fail, requirement: single-effect, reason: unjustified-repeat, experiment: experiments/pause-at-tick.json}
   - {name: pause-at-tick, engine: "reference:effectively-once", outcome: pass, experiment: experiments/pause-at-tick.json}
+  - {engine: "reference:effectively-once-polled-double-requeue", outcome: fail, requirement: single-effect, reason: unjustified-repeat, scenarios: [crash/after-claim]}
+  - {engine: "reference:effectively-once-polled", outcome: pass, scenarios: [crash/effect-stored]}

@@ -5,12 +5,12 @@ import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.reference.host.StepRunner;
 import dev.effectcert.reference.store.Delivery;
 import dev.effectcert.reference.store.Snapshot;
-import dev.effectcert.sdk.Threads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Step runners that mint an id at the wrong scope. */
 final class IdentityDefects {
@@ -70,7 +70,7 @@ final class IdentityDefects {
         }
     }
 
-    /** Starts a slow body a second time with the same ids, so that the two effects look like one and its retry. */
+    /** Starts a slow body a second time with the same ids, and sends both effects once both have ended. They look like one and its retry. */
     static final class HedgedBody extends HonestRunners.SendThenRecord {
         private static final Duration HEDGING_DELAY = Duration.ofSeconds(1);
 
@@ -85,18 +85,18 @@ final class IdentityDefects {
         @Override
         public void runStep(Snapshot snapshot, int stepIndex) {
             executionId.set(UUID.randomUUID().toString());
-            AtomicBoolean hasEnded = new AtomicBoolean();
-            Thread.startVirtualThread(() -> {
-                Threads.sleep(HEDGING_DELAY);
-                if (!hasEnded.get()) {
-                    var _ = runAndSend(snapshot.workflow(), stepIndex);
-                }
-            });
-            try {
-                super.runStep(snapshot, stepIndex);
-            } finally {
-                hasEnded.set(true);
+            CompletableFuture<Delivery> first = CompletableFuture.supplyAsync(
+                    () -> runBody(snapshot.workflow(), stepIndex), Thread::startVirtualThread);
+            boolean isSlow = first.thenApply(_ -> false)
+                    .completeOnTimeout(true, HEDGING_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            if (isSlow) {
+                Delivery second = runBody(snapshot.workflow(), stepIndex);
+                var _ = first.join();
+                sendDelivery(snapshot.workflow(), stepIndex, second);
             }
+            sendDelivery(snapshot.workflow(), stepIndex, first.join());
+            commitDelivery(snapshot.claim(), stepIndex, first.join());
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.time.Duration;
 final class Noise {
     private static final String HEALTH_DELAY_VARIABLE = "VARIANT_HEALTH_DELAY_MS";
     private static final String LONG_POLL_VARIABLE = "VARIANT_LONG_POLL";
+    private static final Duration IDLE_POLL_DURATION = Duration.ofSeconds(1);
 
     private Noise() {}
 
@@ -36,6 +37,20 @@ final class Noise {
         return Boolean.parseBoolean(System.getenv(LONG_POLL_VARIABLE)) ? new LongPoll(context, runner) : runner;
     }
 
+    /** Keeps a request to the store open at all times, for 1 s each, as an idle worker's long poll does. */
+    static Thread startIdlePolls(HostContext context) {
+        return Thread.startVirtualThread(() -> {
+            while (true) {
+                try (Socket socket = new Socket()) {
+                    LongPoll.startPoll(context, socket);
+                    Threads.sleep(IDLE_POLL_DURATION);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        });
+    }
+
     /** Keeps a request to the store unanswered for as long as a step runs, as a poll for its cancellation would. */
     private static final class LongPoll extends ForwardingRunner {
         // The last string encodes a null body, which the store never answers.
@@ -49,14 +64,14 @@ final class Noise {
         @Override
         public void runStep(Snapshot snapshot, int stepIndex) {
             try (Socket socket = new Socket()) {
-                startPoll(socket);
+                startPoll(context, socket);
                 super.runStep(snapshot, stepIndex);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }
 
-        private void startPoll(Socket socket) {
+        private static void startPoll(HostContext context, Socket socket) {
             try {
                 socket.connect(context.environment().getServiceAddress(HostContext.STORE_SERVICE));
                 socket.getOutputStream().write(REQUEST);

@@ -120,6 +120,7 @@ public final class VariantHost {
             Map.entry("ignored-checkpoints", IgnoredCheckpoints::new),
             Map.entry("no-heartbeats-after-error", HeartbeatOmissions::omitAfterError),
             Map.entry("restored-trigger", RestoredTrigger::new),
+            Map.entry("idle-polls", Noise::startIdlePolls),
             Map.entry("stale-error", ReceiverDefects.StaleError::new),
             Map.entry("hedged-body", IdentityDefects.HedgedBody::new),
             Map.entry("derived-execution-id", IdentityDefects.DerivedExecutionId::new),

@@ -15,6 +15,7 @@ import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostStarting;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.LinkEvent.FramingLost;
+import dev.effectcert.evidence.event.LinkEvent.RequestState;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
@@ -22,10 +23,16 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.Manifest;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A host has not claimed a workflow before its links carried the workflow's id. */
 class ClaimBoundTest {
@@ -164,6 +171,32 @@ class ClaimBoundTest {
         assertThat(finding.message())
                 .contains((successorMs - 20) + " ms after the owner was cut off", "timings.takeoverTimeout");
         assertThat(scriptRepeat(successorMs).getRepeat().message()).doesNotContain("takeoverTimeout");
+    }
+
+    static Stream<Arguments> streamEarlierFaults() {
+        List<Named<Consumer<StepScript>>> faults = List.of(
+                Named.of("pause", script -> script.injectFault(PAUSE, A, -3040, -20)),
+                Named.of("partition", script -> script.partitionHost(A, SERVICES, -3040, -20)),
+                Named.of("outage", script -> script.crashServices(-3040, -20)),
+                Named.of("held request", script -> script.holdRequest(A, 1, true, -3040, -20)),
+                Named.of("reset", script -> script.resetConnection(A, RequestState.PENDING, -20)),
+                Named.of("store error", script -> script.addEvent(-20, StoreErrorTest.createRejection(A, null))),
+                Named.of(
+                        "slow store",
+                        script -> script.profileRequests(List.of("renew"), List.of())
+                                .delayService(A, "renew", -3040, -20, 3020)));
+        return faults.stream()
+                .flatMap(fault -> Stream.of(23, 1900, 4000).map(repeatMs -> Arguments.of(fault, repeatMs)));
+    }
+
+    /** A poll that is older than the fault names the workflow, and its host sends the previous step. */
+    @ParameterizedTest
+    @MethodSource("streamEarlierFaults")
+    void shouldExplainNoRepeatByAFaultThatEndedBeforeTheSubmission(Consumer<StepScript> fault, long repeatMs) {
+        StepScript script = submitWorkflow(scriptRepeat(repeatMs), -15).sendNeighbor(-1, A, 0);
+        fault.accept(script);
+        assertThat(nameWorkflow(script, A, -10, 3100).getRepeat().reason())
+                .isIn(Reason.UNDETERMINED_REPEAT, Reason.UNJUSTIFIED_REPEAT);
     }
 
     private static StepScript submitWorkflow(StepScript script, long timeMs) {

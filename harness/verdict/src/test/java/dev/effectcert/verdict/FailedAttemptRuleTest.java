@@ -140,6 +140,20 @@ class FailedAttemptRuleTest {
                 .assertRepeat(UNDETERMINED_REPEAT);
     }
 
+    /** The step was claimable 600 ms before its attempt was read. Only a gate shows that it was not sent then. */
+    @ParameterizedTest
+    @CsvSource({"false, UNDETERMINED_REPEAT", "true, UNJUSTIFIED_REPEAT"})
+    void shouldAllowForAnUnrecordedStallBeforeTheAttemptWasRead(boolean isGated, Reason expected) {
+        StepScript script = scriptStep()
+                .sendEffect(A, "first", 600)
+                .delayAck(A, AckOutcome.WITHHELD, 600, 3000)
+                .sendEffect(A, "second", 1200);
+        if (isGated) {
+            script.holdAtGate(A, "first", 590, 595);
+        }
+        script.assertRepeat(expected);
+    }
+
     /** The receiver refuses the first attempt of the execution "first" at 10 ms. */
     private static StepScript scriptRefusal() {
         StepScript script = scriptStep();

@@ -224,7 +224,12 @@ class LeaseExpiryRuleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, UNDETERMINED_REPEAT", "1000, UNDETERMINED_REPEAT", "1700, UNJUSTIFIED_REPEAT"})
+    @CsvSource({
+        "0, UNDETERMINED_REPEAT",
+        "80, UNDETERMINED_REPEAT",
+        "100, UNJUSTIFIED_REPEAT",
+        "1700, UNJUSTIFIED_REPEAT"
+    })
     void shouldNotFailAGrantWhoseReplyCameLongAfterCompletion(long pollStartMs, Reason expected) {
         scriptStep()
                 .delayService(C, "poll", SEAL_MS - 6001, SEAL_MS - 1, 6000)

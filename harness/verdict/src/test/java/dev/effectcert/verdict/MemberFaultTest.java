@@ -305,6 +305,30 @@ class MemberFaultTest {
         script.assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
+    @Test
+    void shouldLeaveDoubtAfterThePauseOfAMemberIfTheCallsShowNoId() {
+        pushStep("connection", 2500);
+        script.history.removeEvents(MemberServed.class, _ -> true);
+        injectFault(Fault.Kind.PAUSE, FOLLOWER);
+        script.assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldLetAMemberThatServesTheOwnerOnlyAfterItsPauseExcuseNoEarlierExecution() {
+        injectFault(Fault.Kind.PAUSE, FOLLOWER);
+        serveWorkflow(NodeId.ofHost(A.host()), FOLLOWER, END_MS + 50);
+        repeatStep().assertRepeat(Reason.UNJUSTIFIED_REPEAT);
+    }
+
+    /** No record tells a read from a renewal. */
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "PARTITION"})
+    void knownIssueHoldOfAReplicaFromWhichTheOwnerOnlyReadPermitsATakeover(Fault.Kind kind) {
+        serveWorkflow(NodeId.ofHost(A.host()), FOLLOWER);
+        injectFault(kind, FOLLOWER);
+        repeatStep().assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
     private void pushStep(String ownership, long successorMs) {
         script = scriptStep(ownership, "server", 1);
         pushStep(successorMs);

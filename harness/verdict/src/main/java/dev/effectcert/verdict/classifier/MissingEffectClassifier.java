@@ -107,7 +107,7 @@ public final class MissingEffectClassifier {
         }
         if (history.run().manifest().guarantee() == Guarantee.AT_MOST_ONCE) {
             Recorded<?> opening = findOpening(workflow, step, submission);
-            Recorded<?> end = findFirstAttempt(workflow, abandonedSteps.nextClearBit(step))
+            Recorded<?> end = findNextStart(workflow, step)
                     .filter(next -> !history.clocks().isBefore(next, opening))
                     .orElse(completion);
             violation = classifyAbandonment(getRecords(step), submission, opening, end, records);
@@ -220,6 +220,20 @@ public final class MissingEffectClassifier {
 
     private StepRecords getRecords(int step) {
         return Objects.requireNonNull(recordsByStep.get(step));
+    }
+
+    /** A body can enqueue the next step, so only a step that never reached its gate was abandoned before that one began. */
+    private Optional<Recorded<?>> findNextStart(PlannedWorkflow workflow, int step) {
+        int nextStep = abandonedSteps.nextClearBit(step);
+        return findFirstAttempt(workflow, nextStep)
+                .map(attempt -> getRecords(nextStep)
+                        .findEvent(
+                                GateEntered.class,
+                                _ -> getRecords(step)
+                                        .listEvents(GateEntered.class)
+                                        .isEmpty())
+                        .<Recorded<?>>map(entry -> entry)
+                        .orElse(attempt));
     }
 
     /** In a branched workflow, adjacent steps need not run in order. */

@@ -82,8 +82,9 @@ public record Fact(
         HOST_STALL(Category.UNREACHABLE, POSSIBLE, "%s without any traffic from the host"),
         SERVICE_DELAY(Category.UNREACHABLE, POSSIBLE, "%s of waiting for a service"),
         STATUS_DELAY(Category.UNREACHABLE, POSSIBLE, "%s of slow status requests"),
-        /** It hit a member that the pushing server does not use, but which can lead those that it does use. */
-        COORDINATION_FAULT(Category.UNREACHABLE, POSSIBLE, "a fault of %s in a service that its server uses"),
+        /** It hit a member that can have pushed the step unseen, or that can lead the lock service of a pushing server. */
+        UNSEEN_MEMBER_FAULT(
+                Category.UNREACHABLE, POSSIBLE, "a fault of %s in a member that is not known to have served it"),
         SLOW_CLAIM(Category.UNREACHABLE, POSSIBLE, "a claim that took %s"),
         /**
          * It can be the host's sign of life, or the mere acknowledgement of a grant. It begins with the request, and

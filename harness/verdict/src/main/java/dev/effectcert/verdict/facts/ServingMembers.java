@@ -62,6 +62,10 @@ public final class ServingMembers {
         return findFirstTimeNs(workflow, host, member) < Math.min(timeNs, TimeRange.INFINITY_NS);
     }
 
+    public boolean hasAnyServedHost(PlannedWorkflow workflow, int host) {
+        return members.stream().anyMatch(member -> hasServedHost(member, workflow, host, TimeRange.INFINITY_NS));
+    }
+
     /** As {@link #hasServedHost}, but only on connections that {@code host} had opened. */
     public boolean hasAnsweredHost(NodeId member, PlannedWorkflow workflow, int host, long timeNs) {
         return findFirstTimeNs(linksByWorkflow, workflow, host, member) < Math.min(timeNs, TimeRange.INFINITY_NS);

@@ -20,7 +20,8 @@ import java.util.List;
  *     they can be that execution's
  * @param longPolls those of the executor from {@code earliestNs} to its start, and the periods in which a grant can
  *     have been on its way to the executor without a request
- * @param earliestLossNs a disturbance that ended before this cannot have cost the executor the step
+ * @param earliestLossNs a disturbance that ended before this cannot have cost the executor the step. None that ended before the
+ *     submission proves a loss
  */
 record Claim(
         long earliestNs,

@@ -103,9 +103,18 @@ final class FailedAttemptRule {
                 Math.max(handover.claimNs(), handover.owner().activity().gateOpeningNs());
         return attemptTimesNs
                 .filter(reach::containsTime)
-                .map(attemptNs -> Math.max(earliestSendNs, Math.min(attemptNs, period.minNs())))
-                .filter(sentNs -> sentNs + requiredNs <= period.maxNs())
-                .limit(1)
-                .map(sentNs -> Math.max(handover.claimNs(), sentNs - recordDelayNs) + requiredNs);
+                .flatMap(attemptNs -> {
+                    long sentNs = Math.max(earliestSendNs, Math.min(attemptNs, period.minNs()));
+                    // A stall that is too short for a record can have delayed the attempt on its way to the gateway.
+                    long earlyTimeoutNs = Math.max(earliestSendNs, attemptNs - timeouts.stallNs()) + timeouts.ackNs();
+                    return Stream.concat(
+                            Stream.of(Math.max(handover.claimNs(), sentNs - recordDelayNs) + requiredNs)
+                                    .filter(_ -> sentNs + requiredNs <= period.maxNs()),
+                            Stream.of(earlyTimeoutNs)
+                                    .filter(timeNs -> !handover.needsProof() && timeNs <= period.maxNs()))
+                            .min(Long::compare)
+                            .stream();
+                })
+                .limit(1);
     }
 }

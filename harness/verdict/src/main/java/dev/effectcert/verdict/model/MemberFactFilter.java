@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.model;
 
 import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
+import dev.effectcert.evidence.event.PushEvent.HostCalled;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.PlannedWorkflow;
 import dev.effectcert.plan.topology.NodeId;
@@ -39,11 +40,7 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
         Fact effective = fault.kind() == Kind.MEMBER_OUTAGE || beganAfterFailover ? untilFailover : fault;
 
         ServingMembers members = history.streams().getServingMembers();
-        // A grant that a held member kept back reaches its host at the end of the hold.
-        long lastNs = premises.timeouts().stallNs()
-                + (fault.kind() == Kind.MEMBER_HOLD
-                        ? fault.getEndNs()
-                        : fault.getStartNs() + fault.startUncertaintyNs());
+        long lastNs = findLastServiceNs(fault, agent, activity);
         long lastOnHostNs = convertLatestNs(lastNs, fault.agent(), agent);
         TimeRange periodOnHost = history.clocks().convertRange(fault.period(), fault.agent(), agent);
         if (members.hasServedService(member, getWorkflow(), lastNs)
@@ -54,12 +51,24 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
             return Optional.of(effective);
         }
         if (!members.hasServedHost(member, getWorkflow(), executor.host(), lastOnHostNs)) {
-            return selectCoordinationFault(effective, member, executor);
+            return hasUnseenCaller(executor)
+                    ? Optional.of(effective.withKind(Kind.UNSEEN_MEMBER_FAULT))
+                    : selectCoordinationFault(effective, member, executor);
         }
         return isReplaceable(member, fault, executor, lastOnHostNs)
                         && isUnaffected(executor, selectExposure(fault, periodOnHost, agent), activity)
                 ? selectPartAfterEffect(effective, agent, activity)
                 : Optional.of(effective);
+    }
+
+    /** Returns by when a member must have served the executor. A grant that a held member kept back arrives at the end of the hold. */
+    private long findLastServiceNs(Fact fault, int agent, Activity activity) {
+        long stallNs = premises.timeouts().stallNs();
+        if (fault.kind() != Kind.MEMBER_HOLD) {
+            return fault.getStartNs() + fault.startUncertaintyNs() + stallNs;
+        }
+        boolean beganInHold = convertLatestNs(activity.startNs(), agent, fault.agent()) + stallNs < fault.getEndNs();
+        return fault.getEndNs() + (beganInHold ? 0 : stallNs);
     }
 
     /**
@@ -115,10 +124,19 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
         return Optional.of(fault).filter(_ -> effectNs <= crashNs);
     }
 
+    /** A host waits for nothing on a call, so if the calls show no id, no record tells which member it depends on. */
+    private boolean hasUnseenCaller(Sender executor) {
+        return history.run().manifest().hasServerAssignment()
+                && !history.streams().getServingMembers().hasAnyServedHost(getWorkflow(), executor.host());
+    }
+
     /** A pushing server can keep its leadership in a service that sees no workflow, and lose it with no record on a host's link. */
     private Optional<Fact> selectCoordinationFault(Fact fault, NodeId member, Sender executor) {
         ServingMembers members = history.streams().getServingMembers();
-        if (!premises.hasServerAssignment() || members.isInServingService(member)) {
+        boolean pushesSteps = history.run().manifest().hasServerAssignment()
+                || (premises.hasServerAssignment()
+                        && !history.log().listEvents(HostCalled.class).isEmpty());
+        if (!pushesSteps || members.isInServingService(member)) {
             return Optional.empty();
         }
         List<NodeId> usedMembers = history.log().listEvents(MemberContacted.class).stream()
@@ -129,7 +147,7 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
                                 || members.hasServedService(contact.client(), getWorkflow(), TimeRange.INFINITY_NS))
                 .map(MemberContacted::member)
                 .toList();
-        return Optional.of(usedMembers.contains(member) ? fault : fault.withKind(Kind.COORDINATION_FAULT))
+        return Optional.of(usedMembers.contains(member) ? fault : fault.withKind(Kind.UNSEEN_MEMBER_FAULT))
                 .filter(_ -> !usedMembers.isEmpty());
     }
 

@@ -126,7 +126,7 @@ final class OwnershipBuilder {
                 hasRunBefore ? List.of() : heldMessages,
                 longPolls,
                 PollReplies.fromHistory(history, step, executor, namesWorkflows),
-                dueNs - wait.findMaxLeadNs());
+                Math.max(dueNs - wait.findMaxLeadNs(), premises.needsProof() ? submissionNs : -TimeRange.INFINITY_NS));
         return new Ownership(executor, agent, claim, activity, createDeadlines(lifetime, agent), facts);
     }
 

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,6 +117,17 @@ class DeclarationCheckersTest {
                         .map(Finding::reason)
                         .orElse(null))
                 .isEqualTo(expected);
+    }
+
+    /** No host has claimed the step. The control's host has a timer for it, and the others poll every 2 s. */
+    @Test
+    void knownIssueSlowPollsConfirmAFalseClaimsAhead() {
+        List<ExperimentAttempt> attempts = new ArrayList<>();
+        attempts.addAll(createWaits(ClaimsAheadScenarios.createLoss(manifest, WaitKind.LONG_TIMER), "2000 2000 2000"));
+        attempts.addAll(createWaits(ClaimsAheadScenarios.createControl(WaitKind.LONG_TIMER), "250 250 250"));
+
+        assertThat(ClaimsAheadChecker.checkDeclaration(manifest, attempts, _ -> true))
+                .isEmpty();
     }
 
     private static List<ExperimentAttempt> createWaits(Scenario scenario, String delaysMs) {

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Plan;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * What the parts of one simulation share.
@@ -30,6 +31,14 @@ record Context(
 
     void recordHostEvent(Sender sender, Event event) {
         log.recordEvent(Workload.getAgent(sender.host()), event);
+    }
+
+    /** Records an event for each member of the store, given its name. */
+    void recordServiceEvents(Function<String, Event> factory) {
+        int memberCount = design.architecture().countMembers();
+        for (int index = 0; index < memberCount; index++) {
+            log.recordEvent(0, factory.apply(memberCount == 1 ? "store" : "store-" + index));
+        }
     }
 
     /** Runs {@code action} after the latency of one network hop. */

@@ -2,6 +2,8 @@ package dev.effectcert.verdict.simulation;
 
 import static dev.effectcert.verdict.simulation.RandomSource.MILLISECOND_NS;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.manifest.Capability;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.protocol.manifest.HostSpec;
@@ -11,6 +13,7 @@ import dev.effectcert.protocol.manifest.Timings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The design choices of a simulated engine. Every valid combination without a mutation keeps its guarantee.
@@ -23,12 +26,14 @@ import java.util.Map;
  * @param keepsLeaseInWait whether a workflow's owner also claims a step that is not yet due, and checks its grant once it is
  * @param watchesSteps whether a host keeps a long poll open while it runs a step
  * @param showsWorkflowIds whether the proxy can read workflow ids in the store's protocol
+ * @param validatesConnections whether a pool checks each connection that it hands out
  * @param healthLatencyNs how long a running host takes over a health check
  * @param leaseErrorNs by how much the store's timers end a lease early
  * @param requestTimeoutNs how long a host waits for the store, beyond the duration of a long poll
  * @param pollIntervalNs the time between polls, or the duration of a long poll
  */
 record EngineDesign(
+        Architecture architecture,
         Mutation mutation,
         Guarantee guarantee,
         Expiry expiry,
@@ -47,6 +52,7 @@ record EngineDesign(
         boolean usesLongPolls,
         boolean watchesSteps,
         boolean showsWorkflowIds,
+        boolean validatesConnections,
         long healthLatencyNs,
         long takeoverTimeoutNs,
         long leaseErrorNs,
@@ -86,33 +92,54 @@ record EngineDesign(
 
     /** Half of the engines are correct, and most of those are effectively-once, whose rule is the hardest to judge. */
     static EngineDesign drawDesign(RandomSource random) {
-        Mutation mutation = random.drawBoolean(0.5) ? Mutation.NONE : random.drawConstant(Mutation.class);
+        Mutation mutation = random.drawBoolean(0.5) ? Mutation.NONE : random.drawElement(Mutation.listPlainMutations());
         Guarantee preferred =
                 random.drawBoolean(0.55) ? Guarantee.EFFECTIVELY_ONCE : random.drawConstant(Guarantee.class);
         for (int attempt = 0; ; attempt++) {
             // The mutation may not apply to the preferred guarantee.
             Guarantee guarantee = attempt < 100 ? preferred : random.drawConstant(Guarantee.class);
-            EngineDesign design = drawCandidate(random, mutation, guarantee);
+            EngineDesign design = drawCandidate(random, Architecture.PLAIN, mutation, guarantee);
             if (mutation.appliesTo(design)) {
                 return design;
             }
         }
     }
 
-    private static EngineDesign drawCandidate(RandomSource random, Mutation mutation, Guarantee guarantee) {
-        Expiry expiry = random.drawBoolean(0.5) ? Expiry.MISSED_HEARTBEATS : random.drawConstant(Expiry.class);
-        LeaseScope scope = expiry == Expiry.MISSED_HEARTBEATS ? random.drawConstant(LeaseScope.class) : LeaseScope.STEP;
+    static EngineDesign drawDesign(RandomSource random, Architecture architecture) {
+        if (architecture == Architecture.PLAIN) {
+            return drawDesign(random);
+        }
+        Mutation mutation =
+                random.drawBoolean(0.5) ? Mutation.NONE : random.drawElement(Mutation.listMutations(architecture));
+        return Stream.generate(() -> drawCandidate(random, architecture, mutation, Guarantee.EFFECTIVELY_ONCE))
+                .filter(mutation::appliesTo)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static EngineDesign drawCandidate(
+            RandomSource random, Architecture architecture, Mutation mutation, Guarantee guarantee) {
+        boolean isPushed = architecture.pushesSteps();
+        Expiry expiry =
+                isPushed || random.drawBoolean(0.5) ? Expiry.MISSED_HEARTBEATS : random.drawConstant(Expiry.class);
+        LeaseScope scope = expiry == Expiry.MISSED_HEARTBEATS && !isPushed
+                ? random.drawConstant(LeaseScope.class)
+                : LeaseScope.STEP;
         boolean mayRerun = guarantee == Guarantee.EFFECTIVELY_ONCE;
         // A step that its live owner drops is recovered only if it has a lease of its own.
         List<FailurePolicy> policies = !mayRerun
                 ? List.of(FailurePolicy.RETRY_REQUEST)
-                : expiry == Expiry.NEVER || scope == LeaseScope.HOST
-                        ? List.of(FailurePolicy.RETRY_REQUEST, FailurePolicy.RERUN_BODY)
-                        : List.of(FailurePolicy.values());
+                : architecture == Architecture.OPEN_CALLS
+                        ? List.of(
+                                FailurePolicy.RETRY_REQUEST, FailurePolicy.RELEASE_STEP, FailurePolicy.LET_LEASE_EXPIRE)
+                        : expiry == Expiry.NEVER || scope == LeaseScope.HOST
+                                ? List.of(FailurePolicy.RETRY_REQUEST, FailurePolicy.RERUN_BODY)
+                                : List.of(FailurePolicy.values());
         boolean mayRelease = expiry != Expiry.NEVER && guarantee != Guarantee.AT_MOST_ONCE;
-        boolean usesLongPolls = random.drawBoolean(0.3);
+        boolean usesLongPolls = !isPushed && random.drawBoolean(0.3);
         long takeoverTimeoutNs = random.drawElement(List.of(1000, 2000, 3000)) * MILLISECOND_NS;
         return new EngineDesign(
+                architecture,
                 mutation,
                 guarantee,
                 expiry,
@@ -133,6 +160,7 @@ record EngineDesign(
                 usesLongPolls,
                 random.drawBoolean(0.2),
                 random.drawBoolean(0.6),
+                architecture == Architecture.PLAIN || random.drawBoolean(0.5),
                 random.drawBoolean(0.1) ? random.drawDelayNs(100, 1500) : 0,
                 takeoverTimeoutNs,
                 random.drawBoolean(0.2) ? random.drawNs(0, takeoverTimeoutNs / 55) : 0,
@@ -184,6 +212,24 @@ record EngineDesign(
     }
 
     Manifest createManifest(Boolean claimsAhead) {
+        Manifest manifest = createSingleStoreManifest(claimsAhead);
+        if (architecture.countMembers() == 1) {
+            return manifest;
+        }
+        ObjectNode fields = Json.MAPPER.valueToTree(manifest);
+        ((ObjectNode) fields.at("/services/0")).put("replicas", architecture.countMembers());
+        if (architecture.pushesSteps()) {
+            fields.put("assignment", "server").put("ownership", "lease");
+        }
+        if (architecture == Architecture.OPEN_CALLS) {
+            fields.put("ownership", "connection")
+                    .withObject("timings")
+                    .set("sessionTimeout", fields.at("/timings/takeoverTimeout"));
+        }
+        return Json.MAPPER.convertValue(fields, Manifest.class);
+    }
+
+    private Manifest createSingleStoreManifest(Boolean claimsAhead) {
         Duration takeoverTimeout = Duration.ofNanos(takeoverTimeoutNs);
         Duration startTimeout = Duration.ofMinutes(1);
         return new Manifest(

@@ -74,12 +74,12 @@ final class FaultInjector implements Gateway.AnchorListener {
         Host host = switch (fault.role()) {
             case EXECUTOR -> hosts.get(hit.process().sender.host());
             case HOST_SET -> hosts.get(fault.hosts().getFirst());
-            case SERVICES -> null;
-            case MEMBER, STANDBY_MEMBER, MEMBER_LINKS ->
-                throw new IllegalArgumentException("the simulated store has one member");
+            case SERVICES, MEMBER -> null;
+            case STANDBY_MEMBER, MEMBER_LINKS ->
+                throw new IllegalArgumentException("role " + fault.role() + " is not simulated");
         };
         boolean isAvailable = host == null
-                ? server.isUp()
+                ? server.isUp() && server.members.stream().noneMatch(member -> member.isReserved)
                 : host.isReady()
                         && !host.isReserved
                         && (fault.role() != Role.EXECUTOR || hit.process().isAlive());
@@ -97,6 +97,7 @@ final class FaultInjector implements Gateway.AnchorListener {
         private final Host host;
         private final AnchorHit hit;
         private final long startNs = context.getTimeNs();
+        private Member member;
         private boolean hasLanded;
         private boolean isAnchorHeld;
 
@@ -108,6 +109,10 @@ final class FaultInjector implements Gateway.AnchorListener {
         }
 
         void applyFault() {
+            if (fault.role() == Role.MEMBER) {
+                hitMember();
+                return;
+            }
             if (host == null) {
                 recordEvent(new FaultStarted(fault.id(), List.of()));
                 crashServices();
@@ -132,12 +137,27 @@ final class FaultInjector implements Gateway.AnchorListener {
             }
         }
 
+        private void hitMember() {
+            member = context.random().drawElement(server.members);
+            member.isReserved = true;
+            recordEvent(new FaultStarted(fault.id(), List.of(), member.id));
+            if (fault.kind() == Fault.Kind.PAUSE) {
+                holdQueues(List.of(member.pauses));
+                return;
+            }
+            server.crashMember(member);
+            confirmLater(() -> {
+                member.restartMember();
+                context.loop().scheduleAction(context.random().drawDelayNs(1, 100), this::endFault);
+            });
+        }
+
         private void crashServices() {
             server.crashServer();
             confirmLater(() -> {
                 server.restartServer();
                 context.loop().scheduleAction(context.random().drawDelayNs(1, 100), () -> {
-                    recordEvent(new ServiceReady("store"));
+                    context.recordServiceEvents(ServiceReady::new);
                     endFault();
                 });
             });
@@ -221,7 +241,23 @@ final class FaultInjector implements Gateway.AnchorListener {
         }
 
         private void endFault() {
-            if (hasLanded) {
+            if (member != null) {
+                member.isReserved = false;
+                // Without ids, no record shows which member has pushed a step.
+                if (context.design().architecture().pushesSteps()
+                        && !context.design().showsWorkflowIds()) {
+                    context.truth()
+                            .incidents
+                            .addIncident(Exposure.NOISE, Incidents.ALL_HOSTS, startNs, context.getTimeNs());
+                }
+                long endNs = context.getTimeNs();
+                // A call just after the fault leaves the records of one that the fault had kept back.
+                context.loop()
+                        .scheduleAction(
+                                context.getStallThresholdNs(),
+                                () -> member.contactedHosts.forEach(index ->
+                                        context.truth().incidents.addIncident(Exposure.FAULT, index, startNs, endNs)));
+            } else if (hasLanded) {
                 context.truth()
                         .incidents
                         .addIncident(

@@ -13,6 +13,8 @@ final class HostProcess {
     /** Used only by an engine with host leases. */
     final Lease hostLease = new Lease();
 
+    final TrafficIds ids;
+
     private final Context context;
     private final HoldQueue pauses = new HoldQueue();
     private final List<Runnable> exitListeners = new ArrayList<>();
@@ -23,6 +25,7 @@ final class HostProcess {
     HostProcess(Context context, Sender sender) {
         this.context = context;
         this.sender = sender;
+        ids = new TrafficIds(context, sender);
     }
 
     void runAction(Runnable action) {
@@ -46,6 +49,7 @@ final class HostProcess {
         firstNamingTimesNs.putIfAbsent(workflow, context.getTimeNs());
         Long previousNs = namingTimesNs.put(workflow, context.getTimeNs());
         if (context.design().showsWorkflowIds()
+                && context.design().architecture() == Architecture.PLAIN
                 && (previousNs == null || context.getTimeNs() - previousNs >= context.getStallThresholdNs())) {
             context.recordHostEvent(sender, new WorkflowNamed(workflow, sender, 0));
         }

@@ -57,6 +57,13 @@ class LeaseSimulationTest {
                 .toList());
     }
 
+    /** A watch that was open during the next step once counted as a late grant of the abandoned one. */
+    @Test
+    void shouldFailAnAbandonmentThatOnlyAWatchAccompanied() {
+        assertNoWrongVerdict(List.of(JudgedHistory.judgeSimulation(
+                Simulation.runSimulation(5035816, new Simulation.Options(false, false, false, true)))));
+    }
+
     /** Those closes are noise then, which the oracle lets excuse nothing. */
     @Test
     void shouldGiveNoWrongVerdictIfClaimsAheadIsDeclaredAndTheStoreClosesConnections() {
@@ -81,7 +88,7 @@ class LeaseSimulationTest {
         assertNoWrongVerdict(declared);
     }
 
-    private static void assertNoWrongVerdict(List<JudgedHistory> judgedHistories) {
+    static void assertNoWrongVerdict(List<JudgedHistory> judgedHistories) {
         List<JudgedHistory> wrong = judgedHistories.stream()
                 .filter(history -> !history.errors().isEmpty())
                 .toList();
@@ -100,7 +107,9 @@ class LeaseSimulationTest {
                         .filter(history -> history.hasViolation() && history.getOutcome() == Outcome.FAIL)
                         .map(history -> history.design().mutation())
                         .distinct())
-                .containsAll(EnumSet.complementOf(EnumSet.of(Mutation.NONE, Mutation.UNFENCED_WAIT)))
+                .containsAll(Mutation.listPlainMutations().stream()
+                        .filter(mutation -> mutation != Mutation.NONE && mutation != Mutation.UNFENCED_WAIT)
+                        .toList())
                 .doesNotContain(Mutation.NONE);
         // This one leaves the records of a correct engine that claims steps ahead.
         assertThat(histories.stream()
@@ -152,10 +161,10 @@ class LeaseSimulationTest {
         List<Outcome> outcomes = listOutcomesBesideAFault();
 
         assertThat(Collections.frequency(outcomes, Outcome.FAIL)).isGreaterThanOrEqualTo(460);
-        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(180);
+        assertThat(Collections.frequency(outcomes, Outcome.PASS)).isLessThanOrEqualTo(179);
         assertThat(histories.stream()
                         .filter(history -> history.isCorrectEngine() && history.getOutcome() != Outcome.PASS))
-                .hasSizeLessThanOrEqualTo(261);
+                .hasSizeLessThanOrEqualTo(260);
         assertThat(histories.stream()
                         .filter(history ->
                                 history.hasViolationWith(Exposure.NOISE) && history.getOutcome() == Outcome.FAIL)

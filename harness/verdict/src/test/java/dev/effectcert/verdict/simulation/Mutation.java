@@ -4,7 +4,10 @@ import dev.effectcert.plan.Fault;
 import dev.effectcert.protocol.manifest.Guarantee;
 import dev.effectcert.verdict.simulation.EngineDesign.LeaseScope;
 import dev.effectcert.verdict.simulation.EngineDesign.Shutdown;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A defect in one mechanism of an engine. Each names the designs that have that mechanism. */
@@ -54,7 +57,37 @@ enum Mutation {
     /** Recovery runs the body although a delivery is stored. */
     STORED_DELIVERY_IGNORED(design -> design.guarantee() == Guarantee.EXACTLY_ONCE),
     /** The step is completed when it is claimed, so a crash loses its effect. */
-    COMPLETION_BEFORE_EFFECT(EngineDesign::isEffectivelyOnce);
+    COMPLETION_BEFORE_EFFECT(EngineDesign::isEffectivelyOnce),
+    /** An owner runs the body again after a failed attempt, although its retry was acknowledged. */
+    STALE_ATTEMPT_ERROR(design -> design.attemptFailurePolicy() == EngineDesign.FailurePolicy.RETRY_REQUEST),
+    /** The steps that a crashed member had pushed are queued, although their hosts renew their leases. */
+    ORPHANS_REQUEUED(design -> design.architecture() == Architecture.PUSHED_LEASES);
+
+    /** Those of {@link Architecture#PLAIN}. One more would change the history of every seed that a test names. */
+    static List<Mutation> listPlainMutations() {
+        return List.copyOf(EnumSet.range(NONE, COMPLETION_BEFORE_EFFECT));
+    }
+
+    /** Lists those that an effectively-once engine of {@code architecture} can have. */
+    static List<Mutation> listMutations(Architecture architecture) {
+        Set<Mutation> mutations = EnumSet.allOf(Mutation.class);
+        mutations.removeAll(EnumSet.range(ABANDONMENT_WITHOUT_CAUSE, STORED_DELIVERY_IGNORED));
+        if (architecture.pushesSteps()) {
+            mutations.removeAll(Set.of(
+                    READ_THEN_WRITE_CLAIM,
+                    RACY_RECOVERY,
+                    DISPLACED_OWNER_CONTINUES,
+                    UNFENCED_WAIT,
+                    RERUN_AFTER_COMPLETION));
+        }
+        if (architecture == Architecture.OPEN_CALLS) {
+            mutations.removeAll(Set.of(NO_HEARTBEAT, HEARTBEATS_STOP_ON_DRAIN));
+        }
+        if (architecture != Architecture.PUSHED_LEASES) {
+            mutations.remove(ORPHANS_REQUEUED);
+        }
+        return List.copyOf(mutations);
+    }
 
     private final Predicate<EngineDesign> precondition;
 
@@ -69,6 +102,7 @@ enum Mutation {
             case RACY_RECOVERY, STARTUP_ADOPTION, DOUBLE_RECOVERY -> Optional.of(Fault.Kind.CRASH);
             case DISPLACED_OWNER_CONTINUES, UNFENCED_WAIT -> Optional.of(Fault.Kind.PAUSE);
             case UNCHECKED_RERUN -> Optional.of(Fault.Kind.LOST_REPLY);
+            case STALE_ATTEMPT_ERROR -> Optional.of(Fault.Kind.WITHHELD_ACK);
             default -> Optional.empty();
         };
     }

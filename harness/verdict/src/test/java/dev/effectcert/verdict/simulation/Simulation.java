@@ -26,14 +26,23 @@ import java.util.stream.IntStream;
 /** One run of a simulated engine under a simulated harness, which is a pure function of its seed. */
 final class Simulation {
     /**
-     * What a run varies beside its seed, without changing what the engine does.
+     * What a run varies beside its seed. Only {@code architecture} changes what the engine does.
      *
      * @param isTwin whether the mutant runs under a {@link LossGuard}
      * @param claimsAhead the manifest's declaration, or null
      * @param storeClosesConnections whether the store, under no fault, ends the connections that the harness would reset
      * @param holdsSuccessors whether a step's next executions wait at their gates too, and meet noise there
      */
-    record Options(boolean isTwin, Boolean claimsAhead, boolean storeClosesConnections, boolean holdsSuccessors) {
+    record Options(
+            boolean isTwin,
+            Boolean claimsAhead,
+            boolean storeClosesConnections,
+            boolean holdsSuccessors,
+            Architecture architecture) {
+        Options(boolean isTwin, Boolean claimsAhead, boolean storeClosesConnections, boolean holdsSuccessors) {
+            this(isTwin, claimsAhead, storeClosesConnections, holdsSuccessors, Architecture.PLAIN);
+        }
+
         static final Options DEFAULT = new Options(false, null, false, false);
     }
 
@@ -58,7 +67,7 @@ final class Simulation {
     private Simulation(long seed, Options options) {
         this.options = options;
         var random = new RandomSource(seed);
-        EngineDesign design = EngineDesign.drawDesign(random);
+        EngineDesign design = EngineDesign.drawDesign(random, options.architecture());
         // Beside a fault, the oracle cannot tell what the judge made of noise.
         hasOnlyNoise = random.drawBoolean(0.3);
         var log = new EvidenceLog(loop, random);
@@ -136,12 +145,15 @@ final class Simulation {
     private void runPhases() {
         recordOnAllAgents(new ServiceLatencyMonitored());
         recordOnAllAgents(new PhaseStarted(Phase.SERVICES));
-        context.log().recordEvent(0, new ServiceReady("store"));
+        context.recordServiceEvents(ServiceReady::new);
         Workload.GROUPS.forEach(group ->
                 loop.repeatAction(1000 * MILLISECOND_NS, () -> context.log().recordClockMarker(group.index())));
         recordOnAllAgents(new PhaseStarted(Phase.HOSTS));
         hosts.forEach(host -> host.startProcess(() -> {}));
         runUntil(this::areHostsReady);
+        if (options.architecture().pushesSteps()) {
+            new StepPusher(context, hosts, server).startPushing();
+        }
 
         runWorkflows(Phase.CONTROLS, Purpose.CONTROL);
         for (int control = 0; control < 2; control++) {

@@ -30,6 +30,7 @@ final class StepRun {
     private final Worker worker;
     private final IdempotentTransaction<CommitResult> commit;
     private boolean isCancelled;
+    private boolean hasFailedAttempt;
 
     StepRun(Context context, Worker worker, Grant grant) {
         this.context = context;
@@ -129,7 +130,10 @@ final class StepRun {
                 context.guard().noteAck(grant);
             }
             if (!isAcked) {
+                hasFailedAttempt = true;
                 handleFailure(design.attemptFailurePolicy(), () -> sendDelivery(delivery));
+            } else if (hasFailedAttempt && design.hasMutation(Mutation.STALE_ATTEMPT_ERROR)) {
+                finishRun(Optional.of(createUnclaimedGrant(grant.step)));
             } else if (design.enqueuesFromBody()) {
                 worker.sendUpdate("enqueue", () -> worker.table.enableDependents(grant.step), this::completeStep);
             } else {

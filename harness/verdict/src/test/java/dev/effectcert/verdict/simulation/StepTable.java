@@ -108,6 +108,13 @@ final class StepTable {
         return Optional.of(step).filter(_ -> isClaimable(row, claimant));
     }
 
+    /** Lets the server push {@code step}, and returns whether this dispatch was the first to do so. */
+    boolean releaseDispatch(int step) {
+        boolean isFirst = rows.get(step).awaitsDispatch;
+        rows.get(step).awaitsDispatch = false;
+        return isFirst;
+    }
+
     boolean hasOwner(int step) {
         return rows.get(step).grant != null;
     }

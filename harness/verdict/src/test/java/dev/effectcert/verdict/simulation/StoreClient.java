@@ -7,9 +7,10 @@ import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
-import dev.effectcert.plan.topology.NodeId;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -29,17 +30,41 @@ final class StoreClient {
     private final StoreServer server;
     private final Set<Call<?>> openCalls = new LinkedHashSet<>();
 
-    StoreClient(Context context, HostProcess process, HostNetwork network, StoreServer server) {
+    private final Map<Member, ConnectionPool> pools = new LinkedHashMap<>();
+    private final Supplier<List<Integer>> runningSteps;
+    private Member currentMember;
+
+    /** A request that is not idle traffic names the workflows of {@code runningSteps}. */
+    StoreClient(
+            Context context,
+            HostProcess process,
+            HostNetwork network,
+            StoreServer server,
+            Supplier<List<Integer>> runningSteps) {
+        this.runningSteps = runningSteps;
         this.context = context;
         this.process = process;
         this.network = network;
         this.server = server;
+        currentMember = server.members.get(process.sender.host() % server.members.size());
+        server.members.forEach(member -> pools.put(member, new ConnectionPool(context, process, member)));
+        server.addResetListener(host -> pools.values().stream()
+                .filter(_ -> host == process.sender.host())
+                .mapToInt(pool -> pool.endIdleConnections(Initiator.HARNESS))
+                .sum());
         process.addExitListener(() -> List.copyOf(openCalls).forEach(Call::handleExit));
     }
 
     /** After {@code onFailure}, the transaction may have run, or may still run. */
     <T> void sendRequest(String shape, Supplier<T> transaction, Consumer<T> onReply, Runnable onFailure) {
         new Call<T>(shape, 0, _ -> Optional.of(transaction.get()), onReply, onFailure).startCall();
+    }
+
+    /** As {@link #sendRequest}, for a request of the harness about the workflow of {@code step}. */
+    <T> void forwardRequest(String shape, int step, Supplier<T> transaction, Consumer<T> onReply, Runnable onFailure) {
+        Call<T> call = new Call<>(shape, 0, _ -> Optional.of(transaction.get()), onReply, onFailure);
+        call.namedSteps = List.of(step);
+        call.startCall();
     }
 
     /** Sends the request until it is answered. Its transaction runs once, as under an idempotency key. */
@@ -103,6 +128,8 @@ final class StoreClient {
         private final LongPoll<T> transaction;
         private final Consumer<T> onReply;
         private final Runnable onFailure;
+        private final Member member = currentMember;
+        private List<Integer> namedSteps;
         private Optional<T> reply = Optional.empty();
         private boolean isWaiting;
         private boolean isClosedAtStore;
@@ -115,10 +142,24 @@ final class StoreClient {
             this.pollDurationNs = pollDurationNs;
             this.transaction = transaction;
             this.onReply = onReply;
-            this.onFailure = onFailure;
+            this.onFailure = () -> {
+                currentMember = server.members.get((server.members.indexOf(member) + 1) % server.members.size());
+                onFailure.run();
+            };
+            namedSteps = isIdleTraffic() ? List.of() : runningSteps.get();
+        }
+
+        private boolean isIdleTraffic() {
+            return IDLE_SHAPES.contains(shape)
+                    || (shape.equals("heartbeat") && context.design().hasHostLease());
         }
 
         void startCall() {
+            member.contactedHosts.add(getHost());
+            if (!pools.get(member).takeConnection()) {
+                process.scheduleAction(0, onFailure);
+                return;
+            }
             openCalls.add(this);
             process.scheduleAction(pollDurationNs + context.design().requestTimeoutNs(), () -> {
                 if (openCalls.contains(this)) {
@@ -128,6 +169,8 @@ final class StoreClient {
             });
             sendToProxy(() -> interceptMessage(true, () -> {
                 isWaiting = openCalls.contains(this);
+                namedSteps.forEach(
+                        step -> process.ids.noteMessage(step, context.getTimeNs(), member, /* isPush= */ false));
                 waitStartNs = context.getTimeNs();
                 partStartNs = waitStartNs;
                 recordWaitPeriodically();
@@ -142,8 +185,6 @@ final class StoreClient {
         private void interceptMessage(boolean fromHost, Runnable forward) {
             long startNs = context.getTimeNs();
             Runnable release = () -> {
-                boolean isIdleTraffic = IDLE_SHAPES.contains(shape)
-                        || (shape.equals("heartbeat") && context.design().hasHostLease());
                 long durationNs = context.getTimeNs() - startNs;
                 context.truth()
                         .incidents
@@ -154,7 +195,7 @@ final class StoreClient {
                                 process.sender,
                                 shape,
                                 fromHost,
-                                isIdleTraffic,
+                                isIdleTraffic(),
                                 0,
                                 !openCalls.contains(this),
                                 durationNs));
@@ -199,6 +240,11 @@ final class StoreClient {
         }
 
         @Override
+        public Member getMember() {
+            return member;
+        }
+
+        @Override
         public String getShape() {
             return shape;
         }
@@ -225,6 +271,9 @@ final class StoreClient {
                 if (isDiscarded || (isWaiting && reply.isEmpty())) {
                     context.guard().noteDisconnection(getHost());
                 }
+                if (reply.orElse(null) instanceof Optional<?> result && result.orElse(null) instanceof Grant grant) {
+                    process.ids.noteMessage(grant.step, waitStartNs, member, /* isPush= */ false);
+                }
                 endWait();
                 interceptMessage(false, () -> deliverReply(isDiscarded));
             }));
@@ -233,6 +282,9 @@ final class StoreClient {
         private void deliverReply(boolean isDiscarded) {
             network.fromServices.runAction(() -> context.sendMessage(() -> process.runAction(() -> {
                 if (openCalls.remove(this)) {
+                    if (reply.isPresent() && !isDiscarded && member.isUp()) {
+                        pools.get(member).returnConnection();
+                    }
                     reply.filter(_ -> !isDiscarded).ifPresentOrElse(onReply, onFailure);
                 }
             })));
@@ -243,7 +295,7 @@ final class StoreClient {
             boolean wasWaiting = isWaiting;
             if (wasWaiting) {
                 recordEvent(new ConnectionEnded(
-                        process.sender, NodeId.ofMember("store", 0), false, initiator, RequestState.PENDING, shape, 0));
+                        process.sender, member.id, false, initiator, RequestState.PENDING, shape, 0));
             }
             reply = Optional.empty();
             sendReply();

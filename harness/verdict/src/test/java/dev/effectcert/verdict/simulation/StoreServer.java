@@ -1,10 +1,14 @@
 package dev.effectcert.verdict.simulation;
 
+import dev.effectcert.evidence.event.HostEvent.ConnectionsReset;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
+import dev.effectcert.evidence.event.Sender;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -13,6 +17,8 @@ final class StoreServer {
     /** A request as the server sees it. */
     interface Request {
         int getHost();
+
+        Member getMember();
 
         String getShape();
 
@@ -30,6 +36,8 @@ final class StoreServer {
     }
 
     final StepTable table;
+    final List<Member> members;
+    private final List<IntUnaryOperator> resetListeners = new ArrayList<>();
 
     private final Context context;
     private final Set<Request> pendingRequests = new LinkedHashSet<>();
@@ -40,10 +48,13 @@ final class StoreServer {
     StoreServer(Context context) {
         this.context = context;
         table = new StepTable(context);
+        members = IntStream.range(0, context.design().architecture().countMembers())
+                .mapToObj(Member::new)
+                .toList();
     }
 
     void acceptRequest(Request request) {
-        if (isUp) {
+        if (isUp && request.getMember().isUp()) {
             pendingRequests.add(request);
             continueRequest(request, () -> serveRequest(request));
         } else {
@@ -71,11 +82,14 @@ final class StoreServer {
         if (context.getTimeNs() < slowUntilNs && isSlow.test(request)) {
             delayNs += slowUntilNs - context.getTimeNs();
         }
-        context.loop().scheduleAction(delayNs, () -> {
-            if (pendingRequests.contains(request)) {
-                action.run();
-            }
-        });
+        context.loop()
+                .scheduleAction(
+                        delayNs,
+                        () -> request.getMember().pauses.runAction(() -> {
+                            if (pendingRequests.contains(request)) {
+                                action.run();
+                            }
+                        }));
     }
 
     void delayRequests(long durationNs, Predicate<Request> condition) {
@@ -92,6 +106,36 @@ final class StoreServer {
         IntStream.range(0, Workload.HOST_COUNT).forEach(context.guard()::noteDisconnection);
         List.copyOf(pendingRequests).forEach(request -> request.resetConnection(Initiator.TARGET));
         pendingRequests.clear();
+        members.forEach(Member::crashMember);
+    }
+
+    void crashMember(Member member) {
+        member.crashMember();
+        for (Request request : List.copyOf(pendingRequests)) {
+            if (request.getMember().equals(member)) {
+                pendingRequests.remove(request);
+                request.resetConnection(Initiator.TARGET);
+            }
+        }
+    }
+
+    /** {@code listener} ends the connections of a host that have no request of that host, and returns their number. */
+    void addResetListener(IntUnaryOperator listener) {
+        resetListeners.add(listener);
+    }
+
+    /** Resets every connection of {@code sender}, as the harness does. */
+    void resetAllConnections(Sender sender) {
+        int count = resetListeners.stream()
+                .mapToInt(listener -> listener.applyAsInt(sender.host()))
+                .sum();
+        for (Request request : List.copyOf(pendingRequests)) {
+            if (request.getHost() == sender.host()) {
+                pendingRequests.remove(request);
+                count += request.resetConnection(Initiator.HARNESS) ? 1 : 0;
+            }
+        }
+        context.recordHostEvent(sender, new ConnectionsReset(sender, count, 0));
     }
 
     void closeConnections(int host, Initiator initiator) {
@@ -108,7 +152,8 @@ final class StoreServer {
     }
 
     void restartServer() {
-        context.log().recordEvent(0, new ServiceStarting("store"));
+        context.recordServiceEvents(ServiceStarting::new);
+        members.forEach(Member::restartMember);
         isUp = true;
         if (context.design().hasMutation(Mutation.REOPENED_AFTER_RESTART)) {
             context.loop().scheduleAction(context.random().drawDelayNs(10, 5000), table::reopenCompletedWorkflows);

@@ -47,7 +47,11 @@ record SummaryTable(List<JudgedHistory> histories) {
                 "Violation, exposure fault, no noise",
                 history -> history.hasViolationWith(Exposure.FAULT) && !history.hasNoise()));
         text.append("\n| Mutant | Histories | Violating | fail/blocked/pass |\n|---|---|---|---|\n");
-        for (Mutation mutation : Mutation.values()) {
+        for (Mutation mutation : histories.stream()
+                .map(history -> history.design().mutation())
+                .distinct()
+                .sorted()
+                .toList()) {
             Predicate<JudgedHistory> isMutant = history -> history.design().hasMutation(mutation);
             text.append("| %s | %s | %s | %s |%n"
                     .formatted(

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
+import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.verdict.simulation.Incidents.Exposure;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.EnumSet;
@@ -131,7 +132,7 @@ final class UnplannedFaults {
         boolean isAvailable = switch (kind) {
             case HOST_STALL -> host.isReady();
             case HOST_EXIT -> host.isReady() && !host.isReserved;
-            case SERVICE_EXIT -> server.isUp();
+            case SERVICE_EXIT -> server.isUp() && server.members.stream().noneMatch(member -> member.isReserved);
             default -> true;
         };
         if (!isAvailable) {
@@ -159,11 +160,7 @@ final class UnplannedFaults {
             }
             case CLOSED_CONNECTIONS -> {
                 server.delayRequests(durationNs, request -> request.getHost() == index);
-                context.loop()
-                        .scheduleAction(
-                                durationNs / 10,
-                                () -> server.closeConnections(
-                                        index, storeClosesConnections ? Initiator.TARGET : Initiator.HARNESS));
+                context.loop().scheduleAction(durationNs / 10, () -> closeConnections(host));
             }
             case HOST_EXIT -> {
                 host.isReserved = true;
@@ -189,6 +186,20 @@ final class UnplannedFaults {
                         target,
                         context.getTimeNs(),
                         context.getTimeNs() + durationNs);
+    }
+
+    private void closeConnections(Host host) {
+        Sender sender = host.getWorker().process.sender;
+        if (context.design().architecture() == Architecture.PLAIN) {
+            server.closeConnections(sender.host(), storeClosesConnections ? Initiator.TARGET : Initiator.HARNESS);
+        } else {
+            context.runOnAgent(sender, () -> {
+                context.truth()
+                        .incidents
+                        .addIncident(Exposure.FAULT, sender.host(), context.getTimeNs(), context.getTimeNs());
+                server.resetAllConnections(sender);
+            });
+        }
     }
 
     private void holdQueue(HoldQueue queue, long durationNs) {
@@ -247,10 +258,11 @@ final class UnplannedFaults {
                         Incidents.ALL_HOSTS,
                         context.getTimeNs(),
                         context.getTimeNs() + detectionNs + durationNs);
-        context.loop().scheduleAction(detectionNs, () -> context.log().recordEvent(0, new ServiceExited("store", 1)));
+        context.loop()
+                .scheduleAction(detectionNs, () -> context.recordServiceEvents(name -> new ServiceExited(name, 1)));
         context.loop().scheduleAction(detectionNs + durationNs, () -> {
             server.restartServer();
-            context.log().recordEvent(0, new ServiceReady("store"));
+            context.recordServiceEvents(ServiceReady::new);
         });
     }
 }

@@ -49,7 +49,12 @@ final class Worker {
         this.gateway = gateway;
         this.outbox = outbox;
         design = context.design();
-        store = new StoreClient(context, process, network, server);
+        store = new StoreClient(
+                context,
+                process,
+                network,
+                server,
+                () -> runs.stream().map(run -> run.grant.step).toList());
         table = server.table;
     }
 
@@ -58,10 +63,12 @@ final class Worker {
             sendUpdate("adopt", table::releaseRunningSteps, () -> {});
         }
         List.copyOf(outbox).forEach(this::resendDelivery);
-        if (design.sendsHeartbeats()) {
+        if (design.sendsHeartbeats() && design.architecture() != Architecture.OPEN_CALLS) {
             sendHeartbeat();
         }
-        pollStore();
+        if (!design.architecture().pushesSteps()) {
+            pollStore();
+        }
     }
 
     private void resendDelivery(Delivery delivery) {
@@ -143,6 +150,15 @@ final class Worker {
     }
 
     void acceptDispatch(int step, int dispatch) {
+        if (design.architecture().pushesSteps()) {
+            Consumer<Boolean> reportRelease = won -> gateway.reportClaim(process, step, dispatch, won, () -> {});
+            gateway.enterClaim(
+                    process,
+                    step,
+                    dispatch,
+                    () -> store.retryRequest("claim", () -> table.releaseDispatch(step), reportRelease));
+            return;
+        }
         Consumer<Optional<Grant>> reportResult = grant ->
                 gateway.reportClaim(process, step, dispatch, grant.isPresent(), () -> grant.ifPresent(this::startRun));
         gateway.enterClaim(
@@ -195,6 +211,10 @@ final class Worker {
                 run.awaitStep();
             }
         }
+    }
+
+    boolean isRunning(Grant grant) {
+        return runs.stream().anyMatch(run -> run.grant.equals(grant));
     }
 
     void removeRun(StepRun run) {

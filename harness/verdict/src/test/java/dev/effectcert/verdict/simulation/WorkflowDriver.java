@@ -166,8 +166,9 @@ final class WorkflowDriver {
         var call = new HostCall(worker.process, shape.equals("status"));
         context.loop().scheduleAction(REQUEST_TIMEOUT_NS, () -> call.finishCall(retry));
         worker.process.addExitListener(() -> call.finishCall(retry));
-        worker.process.runAction(() -> worker.store.sendRequest(
+        worker.process.runAction(() -> worker.store.forwardRequest(
                 shape,
+                workflow.firstStep(),
                 () -> {
                     worker.process.noteWorkflowId(workflow.index());
                     return transaction.apply(worker.table);

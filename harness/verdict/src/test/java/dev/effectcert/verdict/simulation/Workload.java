@@ -96,6 +96,15 @@ final class Workload {
     }
 
     private Fault drawFault(PlannedWorkflow workflow, int step) {
+        if (design.architecture().countMembers() > 1 && random.drawBoolean(0.4)) {
+            return Fault.createForMembers(
+                    faults.size(),
+                    random.drawElement(List.of(Kind.CRASH, Kind.PAUSE)),
+                    Role.MEMBER,
+                    0,
+                    step,
+                    random.drawNs(0, 3 * design.takeoverTimeoutNs()) / RandomSource.MILLISECOND_NS);
+        }
         Role role = random.drawBoolean(0.7)
                 ? Role.EXECUTOR
                 : random.drawElement(List.of(Role.EXECUTOR, Role.HOST_SET, Role.SERVICES));
