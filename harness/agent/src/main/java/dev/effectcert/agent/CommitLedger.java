@@ -7,6 +7,7 @@ import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.evidence.StreamId;
 import dev.effectcert.protocol.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,7 +24,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.io.function.Uncheck;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,11 +55,13 @@ final class CommitLedger implements AutoCloseable {
     /** Loads the files of the runs in {@code dataDirectory}. */
     CommitLedger(Path dataDirectory) {
         this.dataDirectory = dataDirectory;
-        try (Stream<Path> runDirectories = Uncheck.apply(Files::list, dataDirectory)) {
+        try (Stream<Path> runDirectories = Files.list(dataDirectory)) {
             runDirectories
                     .map(run -> run.resolve(FILE_NAME))
                     .filter(Files::exists)
                     .forEach(this::loadFile);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list " + dataDirectory, e);
         }
         var _ = writer.scheduleWithFixedDelay(this::writeFiles, 0, WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }

@@ -25,6 +25,8 @@ public record NodeHealth(
     public static final long MIN_FREE_DISK_BYTES = 256 << 20;
 
     /**
+     * What only an agent reports.
+     *
      * @param runIds the runs that have files on the agent
      * @param harnessVersion null before version 0.6.0
      */
