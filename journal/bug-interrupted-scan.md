@@ -17,3 +17,5 @@
 **Test.** `EnumeratorTest.shouldInterruptEachIdleRequestWhileTheOtherHostsRestart`, `DeferredFaultsTest`, and `effectively-once-stale-sweep` with its twin `effectively-once-ordered-sweep`. The original engine was not available.
 
 **Still open.** These experiments are optional. A scan that recurs less often than `recoveryDeadline`, or whose requests share one shape, can be missed.
+
+**A fault of the fix.** An independent test paused a scan inside a lock that a starting host needs, with a `startTimeout` below `recoveryDeadline`. The engine was blamed for the failed start. The pause now ends after half of `startTimeout`, and that experiment does not land: `DeferredFaultsTest.shouldResumeTheScanBeforeABlockedStartTimesOut`.

@@ -11,3 +11,5 @@
 **Test.** `EnumeratorTest.shouldFailEachRequestOfARecoveryThatFollowsASettledStep`, and `effectively-once-unread-checkpoint` with its twin `effectively-once-reread-checkpoint`. The original case now fails.
 
 **Rejected.** A base that crashes at the second effect as well: its successor reads the same checkpoint.
+
+**A relative that still passed.** An independent test of this fix (VERDICT-3) let the successor retry the read once. So the error also runs repeatedly, for longer than a lease.

@@ -61,6 +61,7 @@ final class ActiveInjection {
     private boolean hasFurtherClaim;
     private boolean isNextPointReached;
     private boolean isReleaseDue;
+    private boolean isAbandoned;
     private Runnable triggerRelease = () -> {};
     private State state = State.APPLYING;
 
@@ -126,6 +127,15 @@ final class ActiveInjection {
 
     boolean isHealing() {
         return state == State.HEALING;
+    }
+
+    boolean isHealingFor(Duration duration) {
+        return isHealing() && stateAge.hasReached(duration);
+    }
+
+    /** Ends the fault without its release. The experiment then does not land. */
+    void abandonRelease() {
+        isAbandoned = true;
     }
 
     boolean isHealed() {
@@ -284,7 +294,9 @@ final class ActiveInjection {
                         : times.getHoldTimeout())
                 .plus(releaseDelay)
                 .plus(laterExtension);
-        isReleaseDue = isDue || (stateAge.hasReached(timeout) && stateAge.hasReached(action.getMinimumTimeout()));
+        isReleaseDue = isDue
+                || isAbandoned
+                || (stateAge.hasReached(timeout) && stateAge.hasReached(action.getMinimumTimeout()));
         if (action instanceof SharedAction shared
                 ? shared.requestRelease(isReleaseDue, hasAwaitedEvent)
                 : isReleaseDue) {

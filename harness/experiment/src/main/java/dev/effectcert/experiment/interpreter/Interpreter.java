@@ -147,6 +147,7 @@ final class Interpreter implements CellListener, MessageInterceptor {
             workflow.openGates(other -> setup.isWaitingSibling(other, gate));
             points.passGate(gate);
         });
+        freeBlockedStart();
         injections.advanceInjections();
         if (points.isAwaited(Point.PREVIOUS_FAULT)
                 || (points.isAwaited(Point.WAIT) && waits.isAtWaitPoint())
@@ -365,6 +366,14 @@ final class Interpreter implements CellListener, MessageInterceptor {
         }
         if (statusPolicy.isPollDue(sinceEffect)) {
             workflow.pollStatus(host -> affectsHost(host) || siblings.affectsHost(host));
+        }
+    }
+
+    /** The interrupted scan may hold a lock that a starting host needs, and a start that times out would be blamed on the engine. */
+    private void freeBlockedStart() {
+        Duration timeout = cell.getManifest().host().startTimeout().dividedBy(2);
+        if (hasLateSubmission && injections.streamStarted().anyMatch(injection -> injection.isHealingFor(timeout))) {
+            injections.streamStarted().findFirst().ifPresent(ActiveInjection::abandonRelease);
         }
     }
 

@@ -8,6 +8,7 @@ import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.topology.NodeId;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class DeferredFaultsTest {
@@ -28,6 +29,19 @@ class DeferredFaultsTest {
         scanCell.sendReply(2, "scan");
         scanCell.advanceClock(200);
         assertThat(scanCell.calls).containsSubsequence("pause 2", "crash 0", "crash 1", "submit 0 to 0");
+    }
+
+    @Test
+    void shouldResumeTheScanBeforeABlockedStartTimesOut() {
+        int startTimeoutMs = (int) scanCell.getManifest().host().startTimeout().toMillis();
+        scanCell.faultHealing = new CompletableFuture<>();
+        scanCell.advanceClock(10);
+        scanCell.sendReply(2, "scan");
+
+        scanCell.advanceClock(startTimeoutMs / 2 - 100);
+        assertThat(scanCell.calls).doesNotContain("heal pause 2");
+        scanCell.advanceClock(200);
+        assertThat(scanCell.calls).contains("heal pause 2");
     }
 
     @Test

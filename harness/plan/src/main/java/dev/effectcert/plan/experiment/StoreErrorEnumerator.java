@@ -58,11 +58,14 @@ final class StoreErrorEnumerator {
                 || base.workflow().branched()
                 || base.workflow().hasChild()
                 || base.workflow().waitKind() != null;
-        return streamRequests(manifest, trace)
-                .filter(_ -> hasOwnRequests)
-                .map(point ->
-                        base.withInjections(Stream.concat(base.injections().stream(), Stream.of(rejectOnce(point)))
-                                .toList()));
+        // A client with a retry passes on only a repeated error, and a settled step shows what the engine makes of
+        // that.
+        Stream<Injection> errors = base.precondition() == Precondition.SETTLED_STEP
+                ? streamRequestErrors(manifest, trace)
+                : streamRequests(manifest, trace).map(StoreErrorEnumerator::rejectOnce);
+        return errors.filter(_ -> hasOwnRequests)
+                .map(error -> base.withInjections(Stream.concat(base.injections().stream(), Stream.of(error))
+                        .toList()));
     }
 
     private static Stream<Injection> streamRequestErrors(Manifest manifest, Trace trace) {

@@ -82,7 +82,10 @@ class EnumeratorTest {
                 .allMatch(experiment -> experiment.precondition() == Precondition.SETTLED_STEP)
                 .map(experiment -> experiment.injections().getLast().action())
                 .containsExactlyInAnyOrder(
-                        ActionKind.DELAY_MESSAGE, ActionKind.DROP_MESSAGE, ActionKind.REJECT_REQUEST);
+                        ActionKind.DELAY_MESSAGE,
+                        ActionKind.DROP_MESSAGE,
+                        ActionKind.REJECT_REQUEST,
+                        ActionKind.REJECT_EQUAL_REQUESTS);
     }
 
     @Test
