@@ -6,7 +6,6 @@ import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.ServiceSpec;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,33 +42,29 @@ public final class Backends {
             manifest.services().stream().filter(ServiceSpec::claimLink).forEach(service -> reached.add(service.name()));
         }
         // TLS hides the ids, and any connection may then carry the workflows.
-        return listLayers(manifest, reached, workflowEdges.isEmpty() ? contacts : workflowEdges).stream()
-                .filter(backend -> canFailOver(backend, manifest, contacts))
+        Set<Edge> edges = workflowEdges.isEmpty() ? contacts : workflowEdges;
+        return manifest.services().stream()
+                .map(service -> new Backend(service.name(), listFrontServices(service.name(), reached, edges)))
+                .filter(backend -> !backend.frontServices().isEmpty() && canFailOver(backend, manifest, contacts))
                 .toList();
     }
 
-    /** Searches breadth-first from the {@code entryServices}. */
-    private static List<Backend> listLayers(Manifest manifest, Set<String> entryServices, Set<Edge> edges) {
+    /** Lists the services that send to {@code service}, and that the hosts reach without it. The hosts may use it directly too. */
+    private static List<String> listFrontServices(String service, Set<String> entryServices, Set<Edge> edges) {
         Set<String> reached = new HashSet<>(entryServices);
-        List<Backend> backends = new ArrayList<>();
-        while (true) {
-            List<Backend> layer = manifest.services().stream()
-                    .map(ServiceSpec::name)
-                    .filter(name -> !reached.contains(name))
-                    .map(name -> new Backend(
-                            name,
-                            reached.stream()
-                                    .filter(client -> edges.contains(new Edge(client, name)))
-                                    .sorted()
-                                    .toList()))
-                    .filter(backend -> !backend.frontServices().isEmpty())
+        reached.remove(service);
+        List<String> servers;
+        do {
+            servers = edges.stream()
+                    .filter(edge ->
+                            reached.contains(edge.client()) && !edge.server().equals(service))
+                    .map(Edge::server)
                     .toList();
-            if (layer.isEmpty()) {
-                return backends;
-            }
-            backends.addAll(layer);
-            layer.forEach(backend -> reached.add(backend.service()));
-        }
+        } while (reached.addAll(servers));
+        return reached.stream()
+                .filter(client -> edges.contains(new Edge(client, service)))
+                .sorted()
+                .toList();
     }
 
     private static boolean canFailOver(Backend backend, Manifest manifest, Set<Edge> contacts) {

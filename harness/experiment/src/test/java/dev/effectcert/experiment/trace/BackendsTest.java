@@ -10,8 +10,14 @@ import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Backend;
 import dev.effectcert.plan.experiment.Enumerator;
+import dev.effectcert.plan.experiment.Experiment;
+import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
+import dev.effectcert.plan.experiment.Precondition;
+import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.Trace;
+import dev.effectcert.plan.experiment.WaitKind;
+import dev.effectcert.plan.experiment.WorkflowShape;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
@@ -39,6 +45,26 @@ class BackendsTest {
     void shouldFindAReplicatedStoreBehindAProxy() throws IOException {
         assertThat(listBackends(2, HOST_REQUEST, FORWARDED_REQUEST, PROXY_CONTACT))
                 .containsExactly(BACKEND);
+    }
+
+    @Test
+    void shouldFindItIfTheHostsAlsoReadFromItDirectly() throws IOException {
+        Event directRead = new MemberServed(NodeId.ofHost(0), STORE, 0);
+
+        assertThat(listBackends(2, HOST_REQUEST, directRead, FORWARDED_REQUEST, PROXY_CONTACT))
+                .containsExactly(BACKEND);
+    }
+
+    @Test
+    void shouldRequireTheFailoversInAWaitForABackendToo() throws IOException {
+        Experiment base =
+                new Experiment(WorkflowShape.createWithWait(WaitKind.LONG_TIMER), Precondition.NONE, List.of());
+        Trace trace = new Trace(base, List.of(), /* workflowVisible= */ true, /* dispatchDiffers= */ false)
+                .withBackends(List.of(BACKEND));
+
+        assertThat(Enumerator.listRequired(loadManifest(2), trace))
+                .flatMap(Experiment::injections)
+                .contains(new Injection(Point.WAIT, ActionKind.CRASH_MEMBER, Release.AT_ONCE, null, BACKEND));
     }
 
     @Test
@@ -83,7 +109,8 @@ class BackendsTest {
                         .filter(injection -> injection.member() == null && BACKEND.equals(injection.backend()))
                         .map(injection -> injection.action()))
                 .containsAll(Stream.of(ActionKind.values())
-                        .filter(ActionKind::hitsMembers)
+                        // That action always names its member.
+                        .filter(action -> action.hitsMembers() && action != ActionKind.PAUSE_RECOVERED_MEMBER)
                         .toList());
     }
 
@@ -100,6 +127,7 @@ class BackendsTest {
                 name: engine
                 guarantee: effectively-once
                 timings: {takeoverTimeout: 2s, recoveryDeadline: 10s, ackTimeout: 1s, redeliveryHorizon: 3s}
+                capabilities: [timers]
                 host: {command: [host]}
                 services:
                   - {name: store, command: [store], replicas: %d}

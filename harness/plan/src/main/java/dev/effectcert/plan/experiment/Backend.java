@@ -4,7 +4,7 @@ import dev.effectcert.plan.topology.NodeId;
 import java.util.List;
 
 /**
- * A service that the hosts reach only through other services, such as a store behind a proxy or a server.
+ * A service that the hosts reach through other services, such as a store behind a proxy or a server.
  *
  * @param frontServices the sorted names of the services that forward the workflows to it
  */

@@ -11,19 +11,17 @@ import java.util.stream.Stream;
 final class BackendEnumerator {
     private BackendEnumerator() {}
 
-    /** Repeats the faults of the serving member and of the links among {@code memberExperiments} for each backend of {@code trace}. */
-    static List<Experiment> listExperiments(Manifest manifest, Trace trace, List<Experiment> memberExperiments) {
-        if (memberExperiments.isEmpty()) {
-            return List.of();
-        }
+    /** Repeats the faults of the serving member and of the links among {@code required} for each backend of {@code trace}. */
+    static List<Experiment> listExperiments(Manifest manifest, Trace trace, List<Experiment> required) {
+        boolean isPlainTrace = trace.base().equals(Enumerator.createExperiment(WorkflowShape.TWO_STEPS));
         return Stream.concat(
                         trace.backends().stream()
-                                .flatMap(backend -> memberExperiments.stream()
+                                .flatMap(backend -> required.stream()
                                         .filter(experiment -> experiment.injections().stream()
                                                 .anyMatch(BackendEnumerator::lacksTarget))
                                         .map(experiment -> redirectFaults(experiment, backend))),
                         manifest.services().stream()
-                                .filter(service -> service.countMembers() > 1)
+                                .filter(service -> isPlainTrace && service.countMembers() > 1)
                                 .flatMap(service -> streamUnreplicatedCrashes(service, trace)))
                 .toList();
     }

@@ -47,9 +47,12 @@ public final class Enumerator {
         List<Experiment> experiments = CapabilityEnumerator.listBases(manifest).contains(trace.base())
                 ? CapabilityEnumerator.listExperiments(manifest, trace, /* isRequired= */ true)
                 : listRequiredWithoutCapability(manifest, trace);
+        List<Experiment> withBackends = Stream.concat(
+                        experiments.stream(), BackendEnumerator.listExperiments(manifest, trace, experiments).stream())
+                .toList();
         return Stream.concat(
-                        experiments.stream(),
-                        PowerLossEnumerator.listExperiments(manifest, trace, experiments).stream())
+                        withBackends.stream(),
+                        PowerLossEnumerator.listExperiments(manifest, trace, withBackends).stream())
                 .toList();
     }
 
@@ -61,9 +64,7 @@ public final class Enumerator {
         streamFixedExperiments(manifest, trace)
                 .filter(experiment -> isRequired(manifest, experiment, trace))
                 .forEach(experiments::add);
-        List<Experiment> memberExperiments = MemberEnumerator.listExperiments(manifest, trace);
-        experiments.addAll(memberExperiments);
-        experiments.addAll(BackendEnumerator.listExperiments(manifest, trace, memberExperiments));
+        experiments.addAll(MemberEnumerator.listExperiments(manifest, trace));
         return experiments;
     }
 
