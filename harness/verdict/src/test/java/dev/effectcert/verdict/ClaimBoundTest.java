@@ -199,6 +199,29 @@ class ClaimBoundTest {
                 .isIn(Reason.UNDETERMINED_REPEAT, Reason.UNJUSTIFIED_REPEAT);
     }
 
+    /** The workflow is submitted late in the pause of host A, whose open poll gets the step at 10 ms. */
+    @ParameterizedTest
+    @CsvSource({
+        "-2900, 280, 260, true, EXPLAINED_REPEAT",
+        "-2900, 400, 402, true, EXPLAINED_REPEAT",
+        "-2900, 20, 23, true, UNDETERMINED_REPEAT",
+        "-1500, 280, 260, true, UNDETERMINED_REPEAT",
+        "-2900, 280, 260, false, UNDETERMINED_REPEAT"
+    })
+    void shouldExplainAGrantToAHostThatHadBeenPausedForAWholeLease(
+            long startMs, long endMs, long successorMs, boolean isNamed, Reason expected) {
+        StepScript script = submitWorkflow(scriptStep(), -5)
+                .injectFault(PAUSE, A, startMs, endMs)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(B, "second", successorMs)
+                .sendEffect(A, "first", endMs + 5);
+        SimulatedCounterexamplesTest.addLongPoll(script, A, -3000, 10);
+        if (isNamed) {
+            nameWorkflow(script, A, 10, 3010);
+        }
+        script.assertRepeat(expected);
+    }
+
     private static StepScript submitWorkflow(StepScript script, long timeMs) {
         PlannedWorkflow workflow = script.history.plan.getWorkflowOfStep(script.step);
         script.history.removeEvents(WorkflowSubmitted.class, event -> event.workflow() == workflow.index());

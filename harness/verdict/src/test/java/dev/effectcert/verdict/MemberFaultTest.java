@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.MemberEvent.BackendDelayed;
 import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.Fault;
@@ -327,6 +328,16 @@ class MemberFaultTest {
         serveWorkflow(NodeId.ofHost(A.host()), FOLLOWER);
         injectFault(kind, FOLLOWER);
         repeatStep().assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 2400, UNDETERMINED_REPEAT", "2600, 2900, UNJUSTIFIED_REPEAT"})
+    void shouldLeaveDoubtIfThePushingServerWaitedForItsStoreBeforeTheRepeat(long startMs, long endMs, Reason expected) {
+        pushStep("lease", 2500);
+        script.addEvent(
+                        endMs,
+                        new BackendDelayed(Duration.ofMillis(endMs - startMs).toNanos()))
+                .assertRepeat(expected);
     }
 
     private void pushStep(String ownership, long successorMs) {

@@ -182,6 +182,8 @@ class StepTriggerTest {
         assertThat(script.listFindings(Requirement.NO_LOST_EFFECT))
                 .extracting(Finding::reason)
                 .isEqualTo(isExcused ? List.of() : List.of(Reason.UNDETERMINED_LOSS));
+        assertThat(script.listFindings(Requirement.NO_LOST_EFFECT))
+                .allMatch(finding -> finding.message().contains("declare claimsAhead: true"));
     }
 
     @ParameterizedTest

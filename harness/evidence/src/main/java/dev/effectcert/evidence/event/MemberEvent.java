@@ -26,6 +26,12 @@ public sealed interface MemberEvent extends Event {
     /** {@code client}, a member of another service, has sent its first data to {@code member} on a connection that it had opened. */
     record MemberContacted(NodeId client, NodeId member) implements MemberEvent {}
 
+    /**
+     * Under {@code assignment: server}, a member's request to another service, which named a workflow, had waited for the
+     * {@code durationNs} before this record. A wait that continues is recorded again.
+     */
+    record BackendDelayed(long durationNs) implements MemberEvent {}
+
     /** After a fault of a member, a cell's members had other links or clients than before. It takes no further job. */
     record FailoverSuspected() implements MemberEvent {}
 }

@@ -145,6 +145,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
 
     @Override
     public void close() {
+        stopObservingMembers();
         launcher.close();
         hosts.values().forEach(Host::close);
         services.forEach(Service::close);
@@ -155,7 +156,14 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
             members = Members.observeLinks(
                     context.manifest(),
                     proxy.getMemberLinks(),
-                    context.gateway().getRecorder());
+                    context.gateway().getRecorder(),
+                    context.serviceDelayThreshold());
+        }
+    }
+
+    private synchronized void stopObservingMembers() {
+        if (members != null) {
+            members.monitor().stopMonitoring();
         }
     }
 

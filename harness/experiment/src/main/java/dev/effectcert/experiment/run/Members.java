@@ -4,15 +4,26 @@ import dev.effectcert.evidence.Recorder;
 import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.proxy.MemberLinks;
+import dev.effectcert.proxy.monitor.BackendWaitMonitor;
 import dev.effectcert.proxy.monitor.MemberMonitor;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** The members of one deployment's services, as this agent's proxy sees them. */
 public record Members(List<NodeId> ids, MemberLinks links, MemberMonitor monitor) {
-    static Members observeLinks(Manifest manifest, MemberLinks links, Recorder recorder) {
-        MemberMonitor monitor = new MemberMonitor(recorder);
+    static Members observeLinks(Manifest manifest, MemberLinks links, Recorder recorder, Duration delayThreshold) {
+        Executor delayedExecutor = CompletableFuture.delayedExecutor(
+                delayThreshold.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread);
+        MemberMonitor monitor = new MemberMonitor(
+                recorder,
+                manifest.hasServerAssignment()
+                        ? new BackendWaitMonitor(recorder, delayThreshold, delayedExecutor)
+                        : null);
         if (manifest.hasSeveralMembers()) {
             links.setObserverFactory(monitor::observeLink);
         }

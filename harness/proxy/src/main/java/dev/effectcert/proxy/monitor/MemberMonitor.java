@@ -6,6 +6,7 @@ import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.topology.Link;
 import dev.effectcert.plan.topology.NodeId;
+import dev.effectcert.proxy.ConnectionEnd;
 import dev.effectcert.proxy.ConnectionObserver;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
@@ -27,8 +28,22 @@ public final class MemberMonitor {
     private final Map<String, NodeId> servingMembersByBackend = new ConcurrentHashMap<>();
     private final Map<String, NodeId> contactedMembersByBackend = new ConcurrentHashMap<>();
 
+    private final @Nullable BackendWaitMonitor backendWaits;
+
     public MemberMonitor(Recorder recorder) {
+        this(recorder, null);
+    }
+
+    /** {@code backendWaits} gets each request from one service to another that names a workflow. Any other may be a long poll. */
+    public MemberMonitor(Recorder recorder, @Nullable BackendWaitMonitor backendWaits) {
         this.recorder = recorder;
+        this.backendWaits = backendWaits;
+    }
+
+    public void stopMonitoring() {
+        if (backendWaits != null) {
+            backendWaits.stopMonitoring();
+        }
     }
 
     /** At least one end of {@code link} is a member. */
@@ -95,13 +110,32 @@ public final class MemberMonitor {
         TrafficObserver(NodeId client, NodeId member, boolean isPush) {
             this.client = client;
             this.member = member;
-            LongConsumer workflowConsumer = workflow -> noteWorkflow(client, member, workflow, isPush);
+            LongConsumer workflowConsumer = workflow -> {
+                noteWorkflow(client, member, workflow, isPush);
+                if (backendWaits != null && !client.namesHost()) {
+                    backendWaits.startWait(this);
+                }
+            };
             requestScanner = new WorkflowIdScanner(workflowConsumer);
             replyScanner = new WorkflowIdScanner(workflowConsumer);
         }
 
         @Override
+        public void onEnded(ConnectionEnd end) {
+            endWait();
+        }
+
+        private void endWait() {
+            if (backendWaits != null && !client.namesHost()) {
+                backendWaits.endWait(this);
+            }
+        }
+
+        @Override
         public void onData(boolean fromClient, ByteBuf data) {
+            if (!fromClient) {
+                endWait();
+            }
             if (!servingMembersByClient.containsKey(client)) {
                 contactedMembersByClient.put(client, member);
             }

@@ -3,12 +3,18 @@ package dev.effectcert.proxy.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.FakeRecorder;
+import dev.effectcert.evidence.event.MemberEvent.BackendDelayed;
 import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
 import dev.effectcert.plan.topology.Link;
 import dev.effectcert.plan.topology.NodeId;
+import dev.effectcert.proxy.ConnectionObserver;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class MemberMonitorTest {
@@ -59,8 +65,33 @@ class MemberMonitorTest {
         assertThat(monitor.listServingMembers()).isEmpty();
     }
 
+    @Test
+    void shouldRecordTheWaitOfARequestThatNamesAWorkflowWhileItLastsAndAtItsEnd() {
+        Queue<Runnable> checks = new ArrayDeque<>();
+        var waits = new MemberMonitor(recorder, new BackendWaitMonitor(recorder, Duration.ofNanos(100), checks::add));
+        ConnectionObserver write = waits.observeLink(new Link(SERVER, PRIMARY, 1, false));
+        waits.observeLink(new Link(SERVER, PRIMARY, 1, false)).onData(true, encodeText("BLPOP"));
+
+        recorder.timeNs = 1000;
+        write.onData(true, encodeText(ID));
+        recorder.timeNs = 1120;
+        checks.remove().run();
+        recorder.timeNs = 1150;
+        write.onData(false, encodeText("OK"));
+        recorder.timeNs = 1220;
+        checks.remove().run();
+
+        assertThat(recorder.events)
+                .filteredOn(BackendDelayed.class::isInstance)
+                .containsExactly(new BackendDelayed(120), new BackendDelayed(150));
+        assertThat(checks).isEmpty();
+    }
+
+    private static ByteBuf encodeText(String text) {
+        return Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.US_ASCII));
+    }
+
     private void sendData(NodeId source, NodeId target, boolean fromClient, String text) {
-        monitor.observeLink(new Link(source, target, 1, false))
-                .onData(fromClient, Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.US_ASCII)));
+        monitor.observeLink(new Link(source, target, 1, false)).onData(fromClient, encodeText(text));
     }
 }

@@ -2,6 +2,7 @@ package dev.effectcert.report.text;
 
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.MemberEvent;
+import dev.effectcert.evidence.event.MemberEvent.BackendDelayed;
 import dev.effectcert.evidence.event.MemberEvent.FailoverSuspected;
 import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.MemberEvent.MemberServed;
@@ -11,6 +12,7 @@ import dev.effectcert.plan.topology.NodeId;
 import dev.effectcert.plan.topology.Topology;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.text.StepEvent.Kind;
+import dev.effectcert.verdict.text.Messages;
 import java.util.List;
 
 /** Describes the members of the services, and their faults. */
@@ -37,6 +39,12 @@ final class MemberDescriber {
                         Kind.DETAIL,
                         "contacted",
                         "%s began to use %s".formatted(formatNode(client), formatNode(member)));
+            case BackendDelayed(long durationNs) ->
+                new EventText(
+                        List.of(StepEvent.SERVICES),
+                        Kind.DETAIL,
+                        "waited",
+                        "a member had waited %s for another service".formatted(Messages.formatDuration(durationNs)));
             case FailoverSuspected _ ->
                 new EventText(
                         List.of(StepEvent.SERVICES),

@@ -17,6 +17,7 @@ import dev.effectcert.verdict.model.EngineTimeouts;
 import dev.effectcert.verdict.model.LossSearch;
 import dev.effectcert.verdict.model.Match;
 import dev.effectcert.verdict.model.Premises;
+import dev.effectcert.verdict.model.Setting;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -185,8 +187,8 @@ public final class MissingEffectClassifier {
             owners = new WorkflowOwners(history);
         }
         LossSearch proofSearch = new LossSearch(history, step, Premises.createProven(history.plan()));
-        if (proofSearch.matchAbandonment(opening, end, owners.selectCandidates(step, opening))
-                instanceof Matcher.Assignment) {
+        Predicate<Sender> isCandidate = owners.selectCandidates(step, opening);
+        if (proofSearch.matchAbandonment(opening, end, isCandidate) instanceof Matcher.Assignment) {
             return Optional.empty();
         }
         String predicate = "was abandoned without an effect, and no execution of it is known to have been lost";
@@ -200,7 +202,9 @@ public final class MissingEffectClassifier {
                         Finding.createForStep(
                                 match.labNoise().isPresent() ? Reason.HARNESS_STALLED : Reason.UNDETERMINED_LOSS,
                                 step.getStep(),
-                                predicate + ", but " + match.formatDescription(Certainty.POSSIBLE),
+                                predicate + ", but "
+                                        + findOmission(step, opening, end, isCandidate)
+                                                .orElseGet(() -> match.formatDescription(Certainty.POSSIBLE)),
                                 Stream.concat(records.stream(), match.listRecords().stream())
                                         .toList());
                     case Matcher.Undecided() ->
@@ -216,6 +220,18 @@ public final class MissingEffectClassifier {
 
     private Reason getProvenReason(int step) {
         return isDrained.test(step) ? Reason.LOST_EFFECT : Reason.UNDETERMINED_LOSS;
+    }
+
+    /** Describes the loss that would be proven if the manifest declared a setting that it omits. */
+    private Optional<String> findOmission(
+            StepRecords step, Recorded<?> opening, Recorded<?> end, Predicate<Sender> isCandidate) {
+        for (Setting setting : Setting.listOmitted(history.run().manifest())) {
+            LossSearch search = new LossSearch(history, step, Premises.createDeclaring(history.plan(), setting));
+            if (search.matchAbandonment(opening, end, isCandidate) instanceof Matcher.Assignment(Match match)) {
+                return Optional.of(setting.formatAdvice(match));
+            }
+        }
+        return Optional.empty();
     }
 
     private StepRecords getRecords(int step) {

@@ -106,11 +106,7 @@ public final class RepeatClassifier {
             if (matchRepeats(step, declaring) instanceof Matcher.Assignment(Match match)
                     && explainsLaterTicks(step, declaring)) {
                 return Optional.of(createFinding(
-                        step,
-                        Reason.UNDECLARED_SETTING,
-                        "and " + match.formatDescription(Certainty.POSSIBLE) + "; declare " + setting.getDeclaration()
-                                + " if the engine works that way",
-                        match.listRecords()));
+                        step, Reason.UNDECLARED_SETTING, "and " + setting.formatAdvice(match), match.listRecords()));
             }
         }
         return Optional.empty();

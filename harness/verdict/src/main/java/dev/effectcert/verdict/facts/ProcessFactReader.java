@@ -17,6 +17,7 @@ import dev.effectcert.evidence.event.HostEvent.MessageHeld;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.HostEvent.ServiceStarting;
+import dev.effectcert.evidence.event.MemberEvent.BackendDelayed;
 import dev.effectcert.evidence.event.PowerEvent.SyncsHeld;
 import dev.effectcert.evidence.event.RecordId;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
@@ -34,6 +35,8 @@ import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.RunLog;
 import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -72,6 +75,7 @@ public final class ProcessFactReader {
         addServiceExits(detectionDelayNs);
         addExperimentActions(claimShapes);
         addClockSkews();
+        addBackendDelays();
         addCanaryLapses(plan.getProfile().windows().canaryLapse().toNanos());
         for (Recorded<HostStalled> stall : log.listEvents(HostStalled.class)) {
             facts.addFact(Fact.createMeasured(
@@ -95,6 +99,23 @@ public final class ProcessFactReader {
                     pause,
                     pause.event().durationNs()));
         }
+    }
+
+    /** Such a wait can delay the renewal or the completion of any step. The records of one wait overlap, and become one fact. */
+    private void addBackendDelays() {
+        Deque<Fact> delays = new ArrayDeque<>();
+        for (Recorded<BackendDelayed> record : log.listEvents(BackendDelayed.class)) {
+            Fact delay = Fact.createMeasured(
+                    Kind.SERVICE_DELAY, null, record, record.event().durationNs());
+            while (!delays.isEmpty()
+                    && delays.getLast().agent() == delay.agent()
+                    && delays.getLast().period().overlapsRange(delay.period())) {
+                Fact earlier = delays.removeLast();
+                delay = earlier.withPeriod(earlier.period().spanRange(delay.period()));
+            }
+            delays.add(delay);
+        }
+        delays.forEach(facts::addFact);
     }
 
     private void addCanaryLapses(long lapseNs) {

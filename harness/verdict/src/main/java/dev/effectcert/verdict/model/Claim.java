@@ -12,6 +12,7 @@ import java.util.List;
  * @param dueBoundNs as {@code dueNs}, but minus infinity if the engine may claim ahead
  * @param namedNs the first message from about {@code earliestNs} on that named the workflow, and so can have been the
  *     claim; the execution's start if its links show no ids
+ * @param arrivalNs when a message that named the workflow first reached the proxy from {@code earliestNs} on, or infinity
  * @param submissionNs when the workflow was first submitted, or minus infinity
  * @param workflowLeaseNs if no other host sent the previous step, when the executor can first have had the workflow or, in
  *     a proof, when its links first carried the workflow's id; otherwise infinity
@@ -28,6 +29,7 @@ record Claim(
         long dueNs,
         long dueBoundNs,
         long namedNs,
+        long arrivalNs,
         long submissionNs,
         long workflowLeaseNs,
         long dependencyNs,

@@ -63,8 +63,24 @@ record ExpiryRule(Rule rule, long timeoutNs) {
         return hold.kind().cutsOffHost() && hold.getStartNs() < owner.claim().dueBoundNs();
     }
 
+    /** A paused host sends nothing, so a message that names the workflow is a reply or a push. The end of a pause is recorded late. */
+    private boolean wasGrantedUnderExpiredLease(Handover handover, Fact hold) {
+        long arrivalNs = handover.owner().claim().arrivalNs();
+        long pausedUntilNs = hold.getEndNs()
+                - Tolerances.getPauseMarginNs(handover.timeouts().stallNs());
+        return hold.kind() == Kind.PAUSE
+                && hold.getStartNs() + timeoutNs <= arrivalNs
+                && arrivalNs < handover.claimNs() + timeoutNs
+                && arrivalNs <= handover.deadlineNs()
+                && arrivalNs <= handover.owner().getStartNs()
+                && (arrivalNs <= pausedUntilNs || handover.deadlineNs() <= hold.getEndNs());
+    }
+
     private Loss createExpiry(Handover handover, Fact hold) {
         Ownership owner = handover.owner();
+        if (wasGrantedUnderExpiredLease(handover, hold)) {
+            return handover.createLoss(getAgedType(), owner.claim().arrivalNs(), hold);
+        }
         // A host that is cut off gets a new step only when the fault ends.
         boolean blocksClaim = hold.kind().cutsOffHost()
                 && (!handover.continuesWorkflow() || isCutOffInWait(owner, hold))

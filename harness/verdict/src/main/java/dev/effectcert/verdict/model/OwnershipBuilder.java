@@ -120,6 +120,10 @@ final class OwnershipBuilder {
                 namesWorkflows && namedNs <= startNs
                         ? claimOrder.findClaimMessageNs(executor, earliestNs, startNs)
                         : startNs,
+                history.claimBounds()
+                        .streamArrivalsNs(workflow, executor)
+                        .filter(timeNs -> earliestNs <= timeNs)
+                        .reduce(TimeRange.INFINITY_NS, Math::min),
                 submissionNs,
                 hasSentEveryDependency(executor) ? workflowLeaseNs : TimeRange.INFINITY_NS,
                 dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,

@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.model;
 
 import dev.effectcert.protocol.manifest.Manifest;
+import dev.effectcert.verdict.facts.Certainty;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,8 +32,9 @@ public enum Setting {
                 .toList();
     }
 
-    /** Returns what a manifest must gain, as written there. */
-    public String getDeclaration() {
-        return declaration;
+    /** Returns a clause that describes {@code match}, which needs this setting, and says what the manifest must gain. */
+    public String formatAdvice(Match match) {
+        return match.formatDescription(Certainty.POSSIBLE) + "; declare " + declaration
+                + " if the engine works that way";
     }
 }
