@@ -12,15 +12,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OutdatedVerdictsTest {
     @ParameterizedTest
     @CsvSource({
-        "old, 4, pass true, no longer certifies",
-        "old, 4, pass false,",
-        "old, 4, fail true,",
-        "old, 5, pass true, Harness old recorded",
-        "old, 5, blocked true, Harness old recorded",
-        "old, 5, pass false, Harness old recorded",
+        "old, 5, pass true, no longer certifies",
+        "old, 5, pass false,",
         "old, 5, fail true,",
-        "new, 5, pass true,",
-        "new, 5, blocked true,"
+        "old, 6, pass true, Harness old recorded",
+        "old, 6, blocked true, Harness old recorded",
+        "old, 6, pass false, Harness old recorded",
+        "old, 6, fail true,",
+        "new, 6, pass true,",
+        "new, 6, blocked true,"
     })
     void shouldWarnOnlyIfTheUpgradeMayHaveAffectedTheVerdict(
             String harnessVersion, int rulesVersion, String published, String expectedText) throws IOException {
