@@ -15,6 +15,7 @@ except for the part that can have lost the step's result. [Losses](../docs/losse
 | Treat the crash as a hold | Not built. A successor after 1.2 s of 1.5 s would be `blocked` at best |
 | Drop only such a member's crash (first version) | The scripted history failed, but the real engine passed: its host had reported the *previous* step to that member |
 | Count any request that fails while the member is down | Narrowed by reading: a status request after the repeat would have excused it |
+| Take a push alone for proof that the owner renews elsewhere (second version) | A test of the fix (VERDICT-5) failed a correct engine whose member renews the lease. The owner must now be seen at another member while it has the step |
 | Apply it to every replicated service | Not built. The failover of a store can lose a claim without failing a request |
 
 **Tests.** `MemberFaultTest`, and the mutant `ORPHANS_REQUEUED`. `pushing-requeued-orphans` passes 0.5.0, and now fails on 3 of 3 seeds. `pushing-lease` passes on 3 of 3.

@@ -242,6 +242,7 @@ class MemberFaultTest {
     @Test
     void shouldLetARequestThatFailedAfterTheRepeatShowNoNeedOfACaller() {
         pushStep("lease", 1220);
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, 500);
         injectFault(Fault.Kind.CRASH, FOLLOWER);
         script.addEvent(
                         1900,
@@ -252,6 +253,7 @@ class MemberFaultTest {
     @Test
     void shouldExplainARepeatByTheCrashOfACallerIfARequestOfTheOwnerFailed() {
         pushStep("lease", 2500);
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, 500);
         injectFault(Fault.Kind.CRASH, FOLLOWER);
         endConnection(PRIMARY, RequestState.PENDING);
         script.assertRepeat(Reason.AVOIDABLE_REPEAT);
@@ -338,6 +340,17 @@ class MemberFaultTest {
                         endMs,
                         new BackendDelayed(Duration.ofMillis(endMs - startMs).toNanos()))
                 .assertRepeat(expected);
+    }
+
+    /** Host A sends the workflow's id to the other member only to submit it, or to read its status long after a renewal was due. */
+    @ParameterizedTest
+    @CsvSource({"CRASH, -50, AVOIDABLE_REPEAT", "CRASH, 2000, AVOIDABLE_REPEAT", "PAUSE, 2600, EXPLAINED_REPEAT"})
+    void shouldExplainARepeatByTheFaultOfACallerThatCanHoldTheLeaseItself(
+            Fault.Kind kind, long requestMs, Reason expected) {
+        pushStep("lease", 2500);
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, requestMs);
+        injectFault(kind, FOLLOWER);
+        script.assertRepeat(expected);
     }
 
     private void pushStep(String ownership, long successorMs) {

@@ -8,6 +8,7 @@ public sealed interface MemberEvent extends Event {
     /**
      * A link has carried the id of {@code workflow} for the first time: in either direction between the host {@code client}
      * and {@code member}, or from {@code client}, a member of another service, on a connection that it had opened.
+     * A host's own connections are recorded again after each call that names the workflow to it.
      * The engine's traffic can contain any text, so {@code workflow} need not exist.
      *
      * @param pushed true if {@code member} had opened the connection to the host, and otherwise absent. Releases before 0.6.0

@@ -93,6 +93,10 @@ public final class MemberMonitor {
         if (!client.namesHost()) {
             servingMembersByBackend.put(Objects.requireNonNull(member.service()), member);
         }
+        if (isPush) {
+            // The judge must see through which members the host renews this step.
+            servingMembers.forEach(other -> records.remove(new MemberServed(client, other, (int) workflow)));
+        }
         MemberServed record = new MemberServed(client, member, (int) workflow, isPush ? true : null);
         if (records.add(record)) {
             servingMembers.add(member);

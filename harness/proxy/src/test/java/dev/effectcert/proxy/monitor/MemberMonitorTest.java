@@ -41,6 +41,15 @@ class MemberMonitorTest {
     }
 
     @Test
+    void shouldRecordAHostsRequestAgainAfterACall() {
+        sendData(HOST, PRIMARY, /* fromClient= */ true, ID);
+        sendData(SERVER, HOST, /* fromClient= */ true, ID);
+        sendData(HOST, PRIMARY, /* fromClient= */ true, ID);
+
+        assertThat(recorder.events).hasSize(3).endsWith(new MemberServed(HOST, PRIMARY, 7));
+    }
+
+    @Test
     void shouldTakeNoReplicationForService() {
         sendData(PRIMARY, FOLLOWER, /* fromClient= */ true, ID);
         sendData(NodeId.ofMember("replica", 0), PRIMARY, /* fromClient= */ false, ID);

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Which members served each workflow, for whom and since when. A run can have a record for each step, so each takes two longs.
@@ -71,11 +72,14 @@ public final class ServingMembers {
         return findFirstTimeNs(linksByWorkflow, workflow, host, member) < Math.min(timeNs, TimeRange.INFINITY_NS);
     }
 
-    /** Returns whether {@code host} has at any time taken {@code workflow} to another member of the service of {@code member}. */
-    public boolean hasSiblingAnsweredHost(NodeId member, PlannedWorkflow workflow, int host) {
+    /** Returns whether, in {@code period}, {@code host} took {@code workflow} to another member of the service of {@code member}. */
+    public boolean hasSiblingAnsweredHost(NodeId member, PlannedWorkflow workflow, int host, TimeRange period) {
+        LongArrayList links = linksByWorkflow.getOrDefault(workflow.index(), new LongArrayList());
         return members.stream()
                 .filter(other -> !other.equals(member) && Objects.equals(other.service(), member.service()))
-                .anyMatch(other -> hasAnsweredHost(other, workflow, host, TimeRange.INFINITY_NS));
+                .anyMatch(other -> IntStream.iterate(0, index -> index < links.size(), index -> index + 2)
+                        .anyMatch(index -> links.getLong(index) == encodeLink(host, other)
+                                && period.containsTime(links.getLong(index + 1))));
     }
 
     /** Returns whether any member of the service of {@code member} has served any workflow. */

@@ -1,5 +1,7 @@
 package dev.effectcert.verdict.model;
 
+import dev.effectcert.evidence.event.ClaimEvent.Dispatched;
+import dev.effectcert.evidence.event.ClaimEvent.GateEntered;
 import dev.effectcert.evidence.event.MemberEvent.MemberContacted;
 import dev.effectcert.evidence.event.PushEvent.HostCalled;
 import dev.effectcert.evidence.event.Sender;
@@ -56,6 +58,7 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
                     : selectCoordinationFault(effective, member, executor);
         }
         return isReplaceable(member, fault, executor, lastOnHostNs)
+                        && usesSibling(member, executor, agent, activity, periodOnHost.minNs())
                         && isUnaffected(executor, selectExposure(fault, periodOnHost, agent), activity)
                 ? selectPartAfterEffect(effective, agent, activity)
                 : Optional.of(effective);
@@ -81,10 +84,35 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
             return false;
         }
         boolean hasOnlyCalled = !members.hasAnsweredHost(member, getWorkflow(), executor.host(), lastOnHostNs);
-        boolean usesSibling = members.hasSiblingAnsweredHost(member, getWorkflow(), executor.host());
-        return fault.kind() == Kind.MEMBER_HOLD
-                ? hasOnlyCalled && usesSibling
-                : hasOnlyCalled || (usesSibling && history.run().manifest().hasServerAssignment());
+        return hasOnlyCalled
+                || (fault.kind() == Kind.MEMBER_OUTAGE
+                        && history.run().manifest().hasServerAssignment());
+    }
+
+    /**
+     * Returns whether the executor took the workflow to another member of that service while it had the step. Otherwise
+     * {@code member} may hold the lease itself. A submission or a dispatch is no renewal, and neither is a status request, which the
+     * harness sends at any time for a step without a gate, and otherwise only after a long wait.
+     */
+    private boolean usesSibling(NodeId member, Sender executor, int agent, Activity activity, long faultNs) {
+        long fromNs = step.getDependencyAttempts().stream()
+                .mapToLong(
+                        attempt -> history.clocks().convertTime(attempt, agent).maxNs())
+                .reduce(activity.startNs(), Math::min);
+        long toNs = streamStarts()
+                .mapToLong(start -> history.clocks().convertTime(start, agent).minNs())
+                .reduce(fromNs, Math::max);
+        long renewalNs =
+                faultNs + Tolerances.getRenewalIntervalNs(premises.timeouts().takeoverNs());
+        return activity.start().event() instanceof GateEntered
+                && step.listEvents(Dispatched.class).isEmpty()
+                && history.streams()
+                        .getServingMembers()
+                        .hasSiblingAnsweredHost(
+                                member,
+                                getWorkflow(),
+                                executor.host(),
+                                new TimeRange(fromNs, Math.min(toNs, renewalNs)));
     }
 
     /** An owner that depends on a crashed member fails its next renewal. A later failure cannot have caused an earlier repeat. */

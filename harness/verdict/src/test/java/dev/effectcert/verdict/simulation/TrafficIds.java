@@ -36,6 +36,7 @@ final class TrafficIds {
             context.recordHostEvent(sender, new WorkflowNamed(workflow, sender, nowNs - boundNs));
         }
         boundsNs.merge(workflow, boundNs, Math::min);
+        servedRecords.removeIf(record -> isPush && record.workflow() == workflow && record.pushed() == null);
         var served = new MemberServed(NodeId.ofHost(sender.host()), member.id, workflow, isPush ? true : null);
         if (context.design().architecture().countMembers() > 1 && servedRecords.add(served)) {
             context.recordHostEvent(sender, served);
