@@ -21,6 +21,7 @@ import dev.effectcert.evidence.event.LinkEvent.ConnectionEnded;
 import dev.effectcert.evidence.event.LinkEvent.ConnectionReopened;
 import dev.effectcert.evidence.event.LinkEvent.Initiator;
 import dev.effectcert.evidence.event.LinkEvent.RequestState;
+import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowNamed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,24 @@ class ConnectionOwnershipTest {
 
     private static StepScript scriptTakeover(String sessionTimeout, long takeoverMs) {
         return rerunAtGate(scriptConnectionStep(sessionTimeout), B, takeoverMs, 3500);
+    }
+
+    /** A single store keeps a session through any silence, but the other members replace one that they cannot reach. */
+    @ParameterizedTest
+    @CsvSource({"1, REPEAT_DURING_LAB_NOISE", "2, EXPLAINED_REPEAT"})
+    void shouldLetAFreezeOfTheAgentEndASessionOnlyAmongSeveralMembers(int replicaCount, Reason expected) {
+        History history = History.create(changeManifest(fields -> {
+            fields.put("ownership", "connection");
+            fields.withObject("/services/0").put("replicas", replicaCount);
+        }));
+        history.removeEvents(
+                ClockMarker.class,
+                marker -> marker.agentNs() > History.readClockNs(0, 0)
+                        && marker.agentNs() < History.readClockNs(0, 2900));
+
+        rerunAtGate(history.scriptLoadStep(), B, 2950, 3500)
+                .stallAgent(100, 2900)
+                .assertRepeat(expected);
     }
 
     @Test

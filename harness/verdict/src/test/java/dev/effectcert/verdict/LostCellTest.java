@@ -190,6 +190,22 @@ class LostCellTest {
         assertVerdict(expected, expectedUndecidedCount);
     }
 
+    /** The reply precedes the owner's execution, so it may only acknowledge a grant. */
+    @ParameterizedTest
+    @CsvSource({"false, PASS, 0", "true, RUNNER_BLOCKED, 1"})
+    void shouldNotTakeAnOpenHoldOfAReplyForProof(boolean isReply, Outcome expected, int expectedUndecidedCount) {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        MessageHoldStarted ownHold = new MessageHoldStarted(A, "grant", true, false);
+        MessageHoldStarted peerHold = new MessageHoldStarted(B, "grant", false, false);
+        lostCell.startExperiment(CellScript.createExperiment(ActionKind.DELAY_MESSAGE))
+                .applyAction(0, isReply ? peerHold : ownHold, isReply ? ownHold : peerHold)
+                .sendEffect(A, "first")
+                .advanceTime(2500)
+                .sendEffect(B, "second");
+
+        assertVerdict(expected, expectedUndecidedCount);
+    }
+
     /** An outbox has 13 s, and a watermark trails its record by 1 s. */
     @ParameterizedTest
     @CsvSource({"12000, false, PASS, 0", "16000, false, FAIL, 0", "16000, true, RUNNER_BLOCKED, 1"})

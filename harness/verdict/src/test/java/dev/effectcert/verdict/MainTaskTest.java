@@ -110,6 +110,17 @@ class MainTaskTest {
                 .isEqualTo(Reason.ENDLESS_REDELIVERY);
     }
 
+    /** The horizon is 5 s. A longer silence shows that the quiet window of the next attempt is too short. */
+    @ParameterizedTest
+    @CsvSource({"20000, BLOCKED", "9500, PASS"})
+    void shouldKeepALateResendOnceItIsFinal(long lossMs, Outcome expected) {
+        startRun(Guarantee.EXACTLY_ONCE);
+        first.scriptLoadStep().completeWorkflow(100).sendEffect(A, "first", 10, 9000);
+        run.loseTask(FIRST_TASK, lossMs);
+
+        assertVerdictWithSecondTask(expected, 0);
+    }
+
     /** An outbox has 13 s. */
     @ParameterizedTest
     @CsvSource({"LOSS, 10000, PASS", "LOSS, 20000, FAIL", "ABORT, 20000, FAIL", "LIMIT, 20000, FAIL"})

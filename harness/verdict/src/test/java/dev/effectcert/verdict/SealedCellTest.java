@@ -143,7 +143,7 @@ class SealedCellTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2000, INCONCLUSIVE, RUNNER_BLOCKED, PASS", "100, SETTLED, BLOCKED, BLOCKED"})
+    @CsvSource({"2000, INCONCLUSIVE, RUNNER_BLOCKED, PASS", "100, BLOCKED, BLOCKED, BLOCKED"})
     void shouldRepeatALateRecoveryOnlyIfSchedulingDelaysCoverIt(
             long delayMs, ItemResult expectedResult, Outcome expectedAlone, Outcome expectedAfterRepetition) {
         startSingle(run.addCell())
@@ -170,7 +170,9 @@ class SealedCellTest {
         startSingle(run.addCell())
                 .endExperiment()
                 .advanceTo(run.getTask(1).getClosingMs() - 1000)
-                .sendEffect(A, "first");
+                .submitWorkflow()
+                .sendEffect(A, "first")
+                .completeWorkflow();
         run.getTask(1).removeEvents(InCell.class, envelope -> envelope.event() instanceof HostReady);
         assertThat(run.evaluateSingle(1)).isEqualTo(ItemResult.INCONCLUSIVE);
         assertThat(run.judgeRun().getResult(Requirement.BOUNDED_REDELIVERY).reason())

@@ -42,6 +42,8 @@ public final class Finality {
             Reason.UNDECLARED_SETTING,
             Reason.REPEAT_DURING_LAB_NOISE);
 
+    private static final Set<Reason> RESENDS = Set.of(Reason.ENDLESS_REDELIVERY, Reason.HORIZON_EXCEEDED);
+
     private final RunHistory history;
     private final Completeness completeness;
     private final MissingEffectAges ages;
@@ -73,7 +75,7 @@ public final class Finality {
         Reason reason = finding.reason();
         Integer step = finding.step();
         Retention retention = Retention.DISCARDED;
-        if (Retention.isUnconditional(reason) || reason == Reason.LOST_EFFECT) {
+        if (isFinalAtOnce(reason)) {
             retention = Retention.COUNTED;
         } else if (step != null && isPossibleLoss(requirement, reason)) {
             if (isDrained || ages.classifyAge(step) != Age.YOUNG) {
@@ -88,14 +90,11 @@ public final class Finality {
     /** Classifies a finding about the attempts of {@code step}. If only its earlier attempts are final, it returns their violation. */
     RetainedFinding classifyFinding(Requirement requirement, Finding finding, StepRecords step) {
         Reason reason = finding.reason();
-        if (completeness.isWhole()
-                || step.getAttempts().isEmpty()
-                || Retention.isUnconditional(reason)
-                || !isLasting(reason)) {
+        if (completeness.isWhole() || step.getAttempts().isEmpty() || isFinalAtOnce(reason) || !isLasting(reason)) {
             return classifyFinding(requirement, finding);
         }
         // A disturbance just after a resend can show that its sender never read the ack.
-        long marginNs = reason == Reason.ENDLESS_REDELIVERY
+        long marginNs = RESENDS.contains(reason)
                 ? history.run().manifest().timings().ackTimeout().toNanos()
                 : 0;
         StepRecords finalPart = step.selectAttempts(
@@ -104,18 +103,26 @@ public final class Finality {
         if (finalPart.getAttempts().size() == step.getAttempts().size()) {
             return new RetainedFinding(requirement, finding, Retention.COUNTED);
         }
-        if (ResultTable.INDEPENDENT_OF_STALLS.contains(reason)) {
-            return new RetainedFinding(requirement, finding, Retention.DISCARDED);
-        }
+        // The others can hide neither a repeat nor a violation, so one that is not final is no doubt.
+        boolean isDoubt = reason.getStatus() == Status.UNMET
+                || EXCUSABLE_REPEATS.contains(reason)
+                || reason == Reason.EXECUTION_ID_REUSED;
         return findViolation(reason, finalPart)
                 .map(violation -> new RetainedFinding(requirement, violation, Retention.COUNTED))
-                .orElseGet(() -> new RetainedFinding(requirement, finding, Retention.UNDECIDED));
+                .orElseGet(() ->
+                        new RetainedFinding(requirement, finding, isDoubt ? Retention.UNDECIDED : Retention.DISCARDED));
+    }
+
+    /** The classifier gives {@code LOST_EFFECT} only if {@link #isDrained}. */
+    private static boolean isFinalAtOnce(Reason reason) {
+        return Retention.isUnconditional(reason) || reason == Reason.PAYLOAD_ALTERED || reason == Reason.LOST_EFFECT;
     }
 
     /** Returns whether another attempt at the work cannot make up for {@code reason}, since a rare defect does not recur. */
     private static boolean isLasting(Reason reason) {
         return reason.getStatus() == Status.UNMET
                 || EXCUSABLE_REPEATS.contains(reason)
+                || RESENDS.contains(reason)
                 || ResultTable.INDEPENDENT_OF_STALLS.contains(reason);
     }
 
@@ -128,6 +135,12 @@ public final class Finality {
     private Optional<Finding> findViolation(Reason reason, StepRecords step) {
         if (reason == Reason.ENDLESS_REDELIVERY) {
             return new ResendAnalysis(history, step, _ -> true).findEndlessResends();
+        }
+        if (reason == Reason.HORIZON_EXCEEDED) {
+            return new ResendAnalysis(history, step, _ -> true).findLateResend(/* countsOtherSteps= */ true);
+        }
+        if (!EXCUSABLE_REPEATS.contains(reason)) {
+            return Optional.empty();
         }
         if (repeats == null) {
             repeats = new RepeatClassifier(history);

@@ -171,15 +171,24 @@ public final class AgentFactReader {
                 .flatMap(Deque::stream)
                 .filter(start -> start.timeNs() < endNs)
                 .forEach(start -> facts.addFact(Fact.createForRecord(
-                        ProcessFactReader.classifyHold(describeHold(start.event()), Set.of()),
-                        start.event().sender(),
-                        start,
-                        start.timeNs(),
-                        endNs)));
+                        classifyHold(start, starts), start.event().sender(), start, start.timeNs(), endNs)));
     }
 
-    private static MessageHeld describeHold(MessageHoldStarted start) {
-        return new MessageHeld(start.sender(), start.shape(), start.fromHost(), start.idleTraffic(), 0, false, 0);
+    /** A held reply to a peer starts a hold of that peer and then one of its sender, who need not wait for it. */
+    private static Kind classifyHold(Recorded<MessageHoldStarted> start, List<Recorded<MessageHoldStarted>> starts) {
+        MessageHoldStarted hold = start.event();
+        int index = starts.indexOf(start);
+        MessageHoldStarted previous = index == 0 ? hold : starts.get(index - 1).event();
+        boolean mayBeReply = hold.fromHost()
+                && !hold.idleTraffic()
+                && !previous.fromHost()
+                && previous.shape().equals(hold.shape())
+                && !previous.sender().equals(hold.sender());
+        return mayBeReply
+                ? Kind.REPLY_HOLD
+                : ProcessFactReader.classifyHold(
+                        new MessageHeld(hold.sender(), hold.shape(), hold.fromHost(), hold.idleTraffic(), 0, false, 0),
+                        Set.of());
     }
 
     private boolean runsServices(int agent) {

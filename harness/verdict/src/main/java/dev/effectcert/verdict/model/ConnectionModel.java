@@ -1,5 +1,6 @@
 package dev.effectcert.verdict.model;
 
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
  * @param sessionNs for how long an owner is unreachable before that connection is ended, or infinity
  * @param holdNs the unit of the staged holds, which stands in for an undeclared {@code sessionNs} in a doubt
  */
-record ConnectionModel(long sessionNs, long holdNs) implements OwnershipModel {
+record ConnectionModel(long sessionNs, long holdNs, boolean hasSeveralMembers) implements OwnershipModel {
     @Override
     public Stream<Loss> streamExpiries(Handover handover) {
         // The other members replace one that is held, and the sessions on it, whatever timeout a host's session has.
@@ -18,7 +19,15 @@ record ConnectionModel(long sessionNs, long holdNs) implements OwnershipModel {
                 new ExpiryRule(Rule.SESSION_EXPIRY, sessionNs).streamLosses(handover),
                 new ExpiryRule(Rule.SESSION_EXPIRY, holdNs)
                         .streamLosses(handover)
-                        .filter(loss -> loss.cause().kind().hitsMembers()));
+                        .filter(loss -> holdsMembers(loss.cause())));
+    }
+
+    /** The links between the members pass through their agent too, so its freeze isolates each of them. */
+    private boolean holdsMembers(Fact hold) {
+        return hold.kind().hitsMembers()
+                || (hasSeveralMembers
+                        && hold.kind() == Fact.Kind.AGENT_FREEZE
+                        && hold.records().getFirst().agent() == RunDescription.SERVICE_AGENT);
     }
 
     @Override

@@ -57,7 +57,7 @@ public record Premises(
                 certainty,
                 timeouts,
                 manifest.hasConnectionOwnership()
-                        ? new ConnectionModel(sessionNs, timeouts.takeoverNs())
+                        ? new ConnectionModel(sessionNs, timeouts.takeoverNs(), manifest.hasSeveralMembers())
                         : new LeaseModel(timeouts.takeoverNs()),
                 Boolean.TRUE.equals(manifest.claimsAhead()) || assumedSettings.contains(Setting.CLAIMS_AHEAD),
                 assumedSettings.contains(Setting.CLOCK_SKEW_TOLERANCE),
