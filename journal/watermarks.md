@@ -37,3 +37,15 @@ The simulator's oracle now calls a stall of a whole lease a fault. Of the violat
 - **An exit at the time of the last record** would explain that record, if it is the repeat. It follows by 1 ns.
 - **A stopped cell** lost its finding to the open experiment. The stop records the open stalls and seals, so its records are complete until the first hold of that experiment.
 - **Any wait of an unclassified shape** kept a repeat undecided, since it may be a long poll. The rules read only a long one or one in a pause, and none after the workflow's completion.
+
+## The cost in reruns
+
+`reference:effectively-once` ran `few-scenarios.yaml` with two agents on 4 shared cores. About every 10 s, a random agent was stopped for 1 to 5 s. The two versions ran alternately.
+
+| Seed | 0.5.0 | 0.6.0 |
+|---|---|---|
+| 1 | `pass` after 6 stalls | `pass` after 7 stalls; a freeze explained 2 repeats |
+| 2 | `pass` after 5 stalls; 1 task ran again, and 2 findings stayed undecided | `pass` after 7 stalls; a freeze explained 1 repeat |
+| 3 | `pass` after 6 stalls; 1 task ran again, and 1 finding stayed undecided | `pass` after 6 stalls |
+
+None of the three runs needed a rerun. That is a small sample, of one engine. A stall of between half a lease and a whole one still leaves a repeat undetermined, as it did before.

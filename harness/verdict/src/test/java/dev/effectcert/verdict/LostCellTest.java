@@ -190,6 +190,19 @@ class LostCellTest {
         assertVerdict(expected, expectedUndecidedCount);
     }
 
+    /** The anomaly of a withheld ack is recorded at its release. */
+    @Test
+    void shouldLeaveARepeatDuringAWithheldAckUndecided() {
+        startRun(Guarantee.EFFECTIVELY_ONCE);
+        lostCell.startExperiment(CellScript.createExperiment(ActionKind.WITHHOLD_ACK))
+                .sendEffect(A, "first")
+                .applyAction(0)
+                .advanceTime(2500)
+                .sendEffect(B, "second");
+
+        assertVerdict(Outcome.RUNNER_BLOCKED, 1);
+    }
+
     /** The reply precedes the owner's execution, so it may only acknowledge a grant. */
     @ParameterizedTest
     @CsvSource({"false, PASS, 0", "true, RUNNER_BLOCKED, 1"})
