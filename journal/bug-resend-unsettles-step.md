@@ -6,8 +6,9 @@
 
 **Cause.** The judge counts from a step's last attempt, but the interpreter waited from its first, and the premise also read the attempts after the point. The timer and the wait for a signal derived from the lease.
 
-**Fix.** The hold counts from the latest attempt, for at most a minute more, and the premise reads only the attempts before the point. A long timer, and the wait for a signal before its point, outlast `recoveryDeadline` for every kind of engine.
+**Fix.** The hold counts from the latest attempt, for at most a minute more, and a resend no longer undoes a settlement that followed a prompt ack.
+The first fix hid later attempts only from the premise. A successor that resent a delivery and then ran its step again was still excused, which the same test showed (VERDICT-7, `resend_hides_rerun.py`). A long timer, and the wait for a signal before its point, outlast `recoveryDeadline` for every kind of engine.
 
-**Test.** `PremiseTest.shouldCountOnlyAResendThatPrecedesThePoint`, `InterpreterTest.shouldSettleAStepOnlyAfterItsResend`, and `CapabilityExperimentsTest.shouldCrashEveryHostOnceStepIsSettledAndBeforeSignal`.
+**Test.** `ResendSettlementTest`, `PremiseTest.shouldCountOnlyAResendThatPrecedesTheSettlement`, `InterpreterTest.shouldSettleAStepOnlyAfterItsResend`, and `CapabilityExperimentsTest.shouldCrashEveryHostOnceStepIsSettledAndBeforeSignal`.
 
 **Cost.** The delay of the resends, for an engine that has any.

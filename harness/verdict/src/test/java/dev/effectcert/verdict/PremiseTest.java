@@ -160,20 +160,13 @@ class PremiseTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void shouldCountOnlyAResendThatPrecedesThePoint(boolean isBeforePoint) {
+    void shouldCountOnlyAResendThatPrecedesTheSettlement(boolean isEarly) {
         Script script = startSecondStep(LEASE);
-        Attempt resend = new Attempt(0, A, "step0", "first0", "first0", "");
-        script.waitFor(script.times.getSettlementHold());
-        if (isBeforePoint) {
-            script.addEvents(resend);
-        }
-        script.applyAction()
-                .releaseAction()
-                .addEvents(resend)
-                .waitFor(script.times.getLeaseBound())
-                .finishStep(1);
+        Duration delay = Runs.TAKEOVER_TIMEOUT.multipliedBy(isEarly ? 3 : 5).dividedBy(4);
+        script.waitFor(delay).addEvents(new Attempt(0, A, "step0", "first0", "first0", ""));
 
-        assertThat(script.endExperiment()).isEqualTo(isBeforePoint ? Status.PREMISE_NOT_MET : Status.LANDED);
+        assertThat(applyAfter(script, Runs.TAKEOVER_TIMEOUT.dividedBy(2)))
+                .isEqualTo(isEarly ? Status.PREMISE_NOT_MET : Status.LANDED);
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
+import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.SurvivedFaults;
 
@@ -27,6 +28,8 @@ public record Job(
     private static final int MAX_LENGTH = 16;
     private static final int STEPS_PER_LEASE = 50;
     private static final int LEASES_PER_DEADLINE = 6;
+    /** A wait for the real lease ends with a successor, or else at {@code recoveryDeadline}. */
+    private static final int LEASES_PER_BOUND = 3;
 
     public Job(Experiment experiment, boolean traced, boolean required) {
         this(experiment, traced, required, /* prioritized= */ false);
@@ -86,7 +89,8 @@ public record Job(
         return experiment.injections().stream().mapToInt(Job::estimateLength).sum()
                 + experiment.workflow().stepCount() / STEPS_PER_LEASE
                 + (experiment.workflow().waitKind() == null ? 0 : 1)
-                + (experiment.precondition() == Precondition.SETTLED_STEP ? 1 : 0);
+                + (experiment.precondition() == Precondition.SETTLED_STEP ? 1 : 0)
+                + (experiment.precondition() == Precondition.SECOND_WORKFLOW ? LEASES_PER_BOUND : 0);
     }
 
     private static int estimateLength(Injection injection) {
@@ -95,9 +99,12 @@ public record Job(
                 || injection.action() == ActionKind.HOLD_STEP_ON_EVERY_HOST
                 || injection.action() == ActionKind.STOP_HOST;
         return switch (injection.release()) {
-            case AT_ONCE -> injection.action() == ActionKind.EXHAUST_RETRIES ? LEASES_PER_DEADLINE : 0;
+            case AT_ONCE ->
+                injection.action() == ActionKind.EXHAUST_RETRIES
+                        ? LEASES_PER_DEADLINE
+                        : injection.point().kind() == Point.Kind.GATE ? LEASES_PER_BOUND : 0;
             case RECOVERY_DEADLINE, LAST_RETRY -> LEASES_PER_DEADLINE;
-            default -> !injection.release().awaitsEvent() ? 1 : timesOut ? LEASES_PER_DEADLINE : 2;
+            default -> !injection.release().awaitsEvent() ? LEASES_PER_BOUND : timesOut ? LEASES_PER_DEADLINE : 2;
         };
     }
 }

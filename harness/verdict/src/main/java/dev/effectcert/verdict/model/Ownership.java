@@ -7,6 +7,7 @@ import dev.effectcert.verdict.facts.Fact.Category;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -51,21 +52,36 @@ record Ownership(Sender executor, int agent, Claim claim, Activity activity, Dea
 
     /** Returns the end of the first undisturbed {@code durationNs} after the last attempt, or infinity. */
     long findHealthyPeriodEndNs(long durationNs) {
-        return !activity.hasAttempts()
-                ? TimeRange.INFINITY_NS
-                : listPeriodsWithout(activity.attemptTimesNs().getLast(), TimeRange.INFINITY_NS, streamDisturbances())
-                        .stream()
-                        .filter(period -> period.getLengthNs() >= durationNs)
-                        .mapToLong(period -> period.minNs() + durationNs)
-                        .findFirst()
-                        .orElse(TimeRange.INFINITY_NS);
+        return activity.hasAttempts()
+                ? findHealthyPeriodEndNs(activity.attemptTimesNs().getLast(), TimeRange.INFINITY_NS, durationNs)
+                : TimeRange.INFINITY_NS;
+    }
+
+    private long findHealthyPeriodEndNs(long fromNs, long toNs, long durationNs) {
+        return listPeriodsWithout(fromNs, toNs, streamDisturbances()).stream()
+                .filter(period -> period.getLengthNs() >= durationNs)
+                .mapToLong(period -> period.minNs() + durationNs)
+                .findFirst()
+                .orElse(TimeRange.INFINITY_NS);
+    }
+
+    /** A resend does not undo a healthy period that followed an earlier attempt, unless that attempt's ack may have been lost. */
+    private long findRecordingDeadlineNs(EngineTimeouts timeouts) {
+        List<Long> timesNs = activity.attemptTimesNs();
+        long durationNs = timeouts.getSettlementNs();
+        return IntStream.range(1, timesNs.size())
+                .filter(index -> timesNs.get(index) - timesNs.get(index - 1) >= durationNs)
+                .filter(index -> streamDisturbances()
+                        .noneMatch(cause -> cause.period()
+                                .overlapsRange(new TimeRange(timesNs.get(index - 1), timesNs.get(index - 1))
+                                        .addMargin(timeouts.stallNs()))))
+                .mapToLong(index -> findHealthyPeriodEndNs(timesNs.get(index - 1), timesNs.get(index), durationNs))
+                .reduce(findHealthyPeriodEndNs(durationNs), Math::min);
     }
 
     /** Returns when the step was settled. A dependent step alone proves nothing, since the body may have enqueued it. */
     long findSettlementNs(EngineTimeouts timeouts) {
-        return Math.min(
-                deadlines.completionNs(),
-                Math.max(deadlines.dependentNs(), findHealthyPeriodEndNs(timeouts.getSettlementNs())));
+        return Math.min(deadlines.completionNs(), Math.max(deadlines.dependentNs(), findRecordingDeadlineNs(timeouts)));
     }
 
     /** Returns for how long nothing held the executor between {@code fromNs} and its first record. */

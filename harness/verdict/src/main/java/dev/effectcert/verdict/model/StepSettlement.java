@@ -17,8 +17,8 @@ public final class StepSettlement {
         // The judge selects only the facts before a step's last attempt.
         Attempt repeat =
                 new Attempt(first.step(), first.sender(), first.logicalId(), REPEAT_ID, REPEAT_ID, first.payload());
-        StepRecords repeated = step.selectAttempts(attempt -> attempt.timeNs() <= record.timeNs(), history.steps())
-                .withRecord(new EvidenceRecord(record.id(), record.timeNs(), repeat), history.steps());
+        StepRecords repeated =
+                step.withRecord(new EvidenceRecord(record.id(), record.timeNs(), repeat), history.steps());
         Premises premises = Premises.createProven(history.plan());
         return new ExecutorFinder(history, repeated, premises)
                 .listExecutions(new EngineTraits(false, false, false, 0)).stream()
