@@ -9,3 +9,6 @@ The product of 9 disturbances, 2 orders and 5 stages is 90 runs. One seed runs 1
 
 **A wrong expectation.** The first run, on seed 502 and 4 cores, had one violation: `runner_blocked` for a repeat just after a partition from the witnesses had healed. The agent was healthy by then, but its records show that it was still
 waiting for a majority, and its task had been revoked. The check now counts 3 s after a fault as disturbed, as it did 3 s before one. Such a run still may not pass, and a new check demands that the rerun's certificate names it.
+
+**Before the fixes.** With the judge of 0.5.0 under the new format version, the round had violations after its second pair, and was stopped: both cancelled runs were `runner_blocked` despite an acknowledged repeat.
+Its first pair showed nothing, because the schedule waited for both runs to reach the stage, and the first had ended by then. It now waits only for the first.

@@ -57,10 +57,11 @@ class RepeatSchedule:
         targets = itertools.islice(itertools.cycle(REPEAT_TARGETS), self._seed % len(REPEAT_TARGETS), None)
         for (name, disturb), (stage, command) in zip(disturbances.items(), targets, strict=False):
             run_ids = self._submit_pair(name)
-            statuses = [self._client.wait_for_stage(run_id, stage) for run_id in run_ids]
-            agent_names = {agent for status in statuses for agent in status.get("hostsByAgent", {})}
+            self._client.wait_for_stage(run_ids[0], stage)
             repeating_agent = self._command_host(run_ids[0], command)
             time.sleep(FINALITY_S + 1)
+            statuses = [self._client.observer.get_statuses()[run_id] for run_id in run_ids]
+            agent_names = {agent for status in statuses for agent in status.get("hostsByAgent", {})}
             self._log.append_record("disturbance", name=name, stage=stage, command=command, run_ids=run_ids)
             disturb(run_ids, [node for node in self._lab.nodes if node.name in {*agent_names, repeating_agent}])
             self._command_host(run_ids[1], Command.REPEAT_IN_MAIN)
