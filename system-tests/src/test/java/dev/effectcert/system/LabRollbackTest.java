@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -154,8 +155,6 @@ class LabRollbackTest {
             lab.replaceDisk(active);
             lab.replaceDisk(lab.awaitStage(runId, "scenarios"));
             lab.client.getLab();
-            List<String> earlierTasks =
-                    List.of(directory.resolve("agent-0/runs/" + runId).toFile().list());
 
             restoreShard(lab);
             for (String coordinator : LabFixture.COORDINATORS) {
@@ -165,19 +164,43 @@ class LabRollbackTest {
 
             Completion completion = lab.client.getRun(runId).completion();
             assertThat(completion.outcome()).as(completion.summary()).isEqualTo(Outcome.RUNNER_BLOCKED);
-            assertThat(Bundle.open(lab.fetchVerifiedResults(runId).resolve("evidence"))
-                            .listTasks())
-                    .as("no task number is used twice")
-                    .filteredOn(task ->
-                            task.isExportedInFull() && !task.listCompleteSeals().isEmpty())
-                    .noneMatch(task -> earlierTasks.contains(
-                            RunDescription.formatTaskDirectory(task.getRun().findTaskNumber())));
+            lab.fetchVerifiedResults(runId);
             assertThat(CommandProcess.runCommand(directory, RECOVER + "admin.yaml", 1)
                             .readStdout())
                     .containsPattern(runId + " +red +evidence");
             assertThat(rerun.completion().outcome())
                     .as(rerun.completion().summary())
                     .isEqualTo(Outcome.PASS);
+        }
+    }
+
+    /** No node remembers the lost records, since the agent's disk and the active coordinator are lost too. So the run continues. */
+    @Test
+    void shouldReuseNoTaskNumberOfARunThatContinuesAfterARestore() throws Exception {
+        try (LabFixture lab = new LabFixture(directory, "outageTimeout: 20s")) {
+            lab.startNodes();
+            String runId = lab.submitVariant("unmodified");
+            lab.awaitStage(runId, "hosts");
+            backUpShard(lab);
+            lab.awaitStage(runId, "scenarios");
+            Path runDirectory = directory.resolve("agent-0/runs/" + runId);
+            LabFixture.waitUntil("the first cell", () -> Files.exists(runDirectory.resolve("task-1")));
+            Set<String> earlierTasks = Set.of(runDirectory.toFile().list());
+
+            restoreShard(lab);
+            lab.replaceDisk(LabFixture.AGENT);
+            for (String coordinator : LabFixture.COORDINATORS) {
+                lab.startNode(coordinator);
+            }
+
+            assertThat(lab.awaitRun(runId).runId()).isEqualTo(runId);
+            assertThat(Bundle.open(lab.fetchVerifiedResults(runId).resolve("evidence"))
+                            .listTasks())
+                    .filteredOn(task -> !task.listCompleteSeals().isEmpty())
+                    .extracting(task ->
+                            RunDescription.formatTaskDirectory(task.getRun().findTaskNumber()))
+                    .isNotEmpty()
+                    .doesNotContainAnyElementsOf(earlierTasks);
         }
     }
 
