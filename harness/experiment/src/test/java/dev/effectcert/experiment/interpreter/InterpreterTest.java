@@ -361,6 +361,19 @@ class InterpreterTest {
     }
 
     @Test
+    void shouldLetALaterStepRecoverWithoutADispatch() {
+        FakeCell cell = new FakeCell(Precondition.CONTENDED);
+        cell.advanceClock(10);
+        cell.storeEffect(0, 0);
+        cell.enterGate(1, 1);
+        cell.calls.clear();
+
+        cell.advanceClock(5000);
+
+        assertThat(cell.calls).noneMatch(call -> call.startsWith("dispatch"));
+    }
+
+    @Test
     void shouldHoldTheGateUntilRecoveryDeadlineSettlesAStepWithoutTakeover() {
         FakeCell cell = new FakeCell(
                 "takeoverTimeout",
