@@ -31,3 +31,6 @@ DOC-4 stays: a pause or an isolation of a replica from which the owner only read
 make a pass. An isolated primary answers its renewals, and so leaves the records of an isolated replica that answers reads. A record that a host sent nothing to a member during its fault would close part of the gap.
 
 [Accuracy](../docs/accuracy.md#simulated-histories) has the figures.
+
+On the old kind of engine, seeds 7,000,001 to 7,100,000 gave no wrong verdict before or after the stricter rules. Of the violations beside a fault, 19.0% now pass instead of 19.9%.
+But 2,866 of 51,910 correct histories are blocked instead of 2,843, although the aim was no more.
