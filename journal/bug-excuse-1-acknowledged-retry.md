@@ -19,3 +19,4 @@ connection or a whole `ackTimeout`. In the search for a doubt, any delay within 
 DBOS, db-scheduler and pg-boss pass replays of a closed connection, a dropped ack, a refusal beside a successor, and exhausted retries.
 
 **Cost.** No experiment. One of 5,165 correct simulated histories is now blocked: its real cause was a stall, and the failed attempt had excused it by chance.
+That is seed 8767, for which `shouldDoNoWorseOnTheDefaultSeeds` allowed 261 blocked histories instead of 260. The bound is 260 again, since a freeze of an agent now explains one history.
