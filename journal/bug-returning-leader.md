@@ -13,3 +13,5 @@ Two members need one round. Among three with a random election, one round return
 **Test.** `MemberEnumeratorTest.shouldPauseEveryMemberTwiceAfterAFailoverSoThatTheFirstLeaderReturns`, and `pushing-stale-cache` with its twin `pushing-elected`. The original engine was not available.
 
 **Cost.** One cell for 4 times `recoveryDeadline` with two members, and for 12 times with more. That can be the tail of a small run.
+
+**A first version was not conclusive.** On a busy machine the broken variant was `blocked` in 3 of 5 runs. When the old leader repeated only the last step, that one late execution could have been claimed during the first pause. The hosts now restart after the completion, which rules that out.

@@ -96,7 +96,8 @@ public final class MemberEnumerator {
 
     /**
      * The first pause leaves the leader with a workflow that another member completes. The later ones pass the leadership on until it
-     * returns. That takes one round among two members, and among more it is up to their election.
+     * returns. That takes one round among two members, and among more it is up to their election. Only a restarted host has provably
+     * claimed a step after the completion.
      */
     private static Experiment createLeaderReturn(ServiceSpec service) {
         int memberCount = service.countMembers();
@@ -108,7 +109,11 @@ public final class MemberEnumerator {
                         NodeId.ofMember(service.name(), index % memberCount)));
         return createExperiment(
                 TWO_STEPS,
-                Stream.concat(Stream.of(new Injection(FIRST_GATE, PAUSE_MEMBER, COMPLETION)), laterPauses)
+                Stream.concat(
+                                Stream.of(
+                                        new Injection(FIRST_GATE, PAUSE_MEMBER, COMPLETION),
+                                        new Injection(Point.COMPLETION, CRASH_ALL_HOSTS, AT_ONCE)),
+                                laterPauses)
                         .toArray(Injection[]::new));
     }
 
