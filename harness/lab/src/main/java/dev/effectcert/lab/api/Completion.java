@@ -44,7 +44,8 @@ public record Completion(
     private static final int MAX_WARNINGS = 32;
 
     private static final int MAX_UNDECIDED_FINDINGS = 5;
-    private static final Set<Reason> UNDECIDED_REASONS = Set.of(Reason.UNDETERMINED_REPEAT, Reason.UNDETERMINED_LOSS);
+    private static final Set<Reason> UNDECIDED_REASONS =
+            Set.of(Reason.REPEAT_DURING_LAB_NOISE, Reason.UNDETERMINED_REPEAT, Reason.UNDETERMINED_LOSS);
     private static final String OTHER_VERDICT_WARNING =
             "After a restore from older disks, this run has another verdict too: ";
 
