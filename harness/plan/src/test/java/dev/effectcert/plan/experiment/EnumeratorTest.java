@@ -392,6 +392,17 @@ class EnumeratorTest {
         assertThat(Enumerator.listRequired(MANIFEST, TRACE)).noneMatch(matches);
     }
 
+    /** An engine whose host 0 stores the workflows has no such successor, and is blocked. */
+    @Test
+    void knownIssueRequiredSequencesNeedASuccessorOfHostZero() {
+        assertThat(Enumerator.listRequired(MANIFEST, TRACE))
+                .filteredOn(experiment -> experiment
+                        .describeExperiment()
+                        .contains("pause the host until a successor is at its gate; then at the gate of step 0"))
+                .isNotEmpty()
+                .allMatch(experiment -> experiment.computeFirstHost() == 0);
+    }
+
     /** A run can pass although such a fault never reached its point, or had no shifted clock. */
     @ParameterizedTest
     @ValueSource(strings = {"background message", "sequence", "clock"})
