@@ -14,11 +14,14 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store of the Python example listens in every further way, and each host exits if it reaches one of those listeners. */
 @Tag("long")
+// An agent without namespaces also lacks CAP_SYS_NICE, so the agents of other tests would starve it.
+@Isolated
 class ProxyBypassTest {
     private static final Path EXAMPLE = Path.of("../engines/python-example");
     private static final String BYPASSES = """
