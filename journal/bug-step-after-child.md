@@ -15,3 +15,5 @@ Pausing that host at the previous reply would not do either, since the late runn
 
 That sequence exposed one more bug: a fault that follows another at once hit the last executor, not the host at the previous point. So after a partition at the reply to a rival's claim, the reset that should lose the reply could hit another host.
 `DeferredFaultsTest.shouldApplyAnImmediateFaultToTheHostOfThePreviousOne` shows it.
+
+The variant's expectation at first kept the plain delay, and so passed in CI when the parent and the child shared a host. It now replays the sequence with the pause, and its second runner is on the parent's host.

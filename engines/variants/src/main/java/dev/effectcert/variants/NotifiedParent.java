@@ -3,18 +3,21 @@ package dev.effectcert.variants;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.protocol.Workflow;
 import dev.effectcert.reference.host.HostContext;
-import dev.effectcert.reference.host.WorkflowRun;
+import dev.effectcert.reference.host.PeriodicTask;
 import dev.effectcert.reference.store.Delivery;
 import dev.effectcert.reference.store.Snapshot;
 import dev.effectcert.reference.store.WorkflowState;
 import dev.effectcert.sdk.Threads;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A parent polls for its child's checkpoint, and the child also notifies it. */
 final class NotifiedParent extends HonestRunners.SendThenRecord {
     private static final String CHILD_SUFFIX = "-child";
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
+    private static final String NOTIFICATION_SUFFIX = "-notification";
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(800);
+    private static final Duration NOTIFICATION_INTERVAL = Duration.ofMillis(200);
 
     private final boolean ignoresLateNotification;
 
@@ -32,9 +35,16 @@ final class NotifiedParent extends HonestRunners.SendThenRecord {
             commitDelivery(snapshot.claim(), stepIndex, awaitChild(step.createChild(workflowId + CHILD_SUFFIX)));
             return;
         }
+        boolean followsChild =
+                stepIndex > 0 && snapshot.workflow().steps().get(stepIndex - 1).runsInChild();
+        if (followsChild && !isNotified(snapshot) && !ignoresLateNotification) {
+            runBesideLateNotification(snapshot, stepIndex);
+            return;
+        }
         super.runStep(snapshot, stepIndex);
         if (workflowId.endsWith(CHILD_SUFFIX)) {
-            notifyParent(workflowId.substring(0, workflowId.length() - CHILD_SUFFIX.length()));
+            // The other connection keeps a delay of the notification from delaying the parent's poll.
+            var _ = MarkerRows.writeOnce(context.claimLink(), workflowId + NOTIFICATION_SUFFIX, "done");
         }
     }
 
@@ -52,14 +62,21 @@ final class NotifiedParent extends HonestRunners.SendThenRecord {
         }
     }
 
-    /** It uses the other connection, so that its delay does not also delay the parent's poll. */
-    private void notifyParent(String parentId) {
-        context.claimLink().signalWorkflow(parentId, 0);
-        context.claimLink()
-                .readSnapshot(parentId)
-                .filter(parent -> !ignoresLateNotification
-                        && parent.state() == WorkflowState.LEASED
-                        && parent.deliveries().size() > 1)
-                .ifPresent(parent -> Thread.startVirtualThread(new WorkflowRun(parent, this)::runSteps));
+    /** The second runner is on the parent's host, so that it does not depend on the notification's sender. */
+    private void runBesideLateNotification(Snapshot snapshot, int stepIndex) {
+        AtomicBoolean isAwaited = new AtomicBoolean(true);
+        PeriodicTask poll = new PeriodicTask(NOTIFICATION_INTERVAL, 1, () -> {
+            if (isNotified(snapshot) && isAwaited.getAndSet(false)) {
+                runAndSend(snapshot.workflow(), stepIndex);
+            }
+        });
+        try (poll) {
+            super.runStep(snapshot, stepIndex);
+        }
+    }
+
+    private boolean isNotified(Snapshot parent) {
+        return context.store().readState(parent.workflow().workflowId() + CHILD_SUFFIX + NOTIFICATION_SUFFIX)
+                != WorkflowState.UNKNOWN;
     }
 }
