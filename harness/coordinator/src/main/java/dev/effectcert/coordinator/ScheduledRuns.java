@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator;
 
 import dev.effectcert.agent.api.task.WorkItems;
+import dev.effectcert.coordinator.task.JobDurations;
 import dev.effectcert.coordinator.task.ScheduledRun;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.plan.HostGroup;
@@ -29,7 +30,8 @@ final class ScheduledRuns {
                         plan.getGroups().stream().map(HostGroup::hostCount).toList(),
                         chooseLoadPolicy(plan, files),
                         computeStallTimeout(plan).plus(outageTimeout))
-                .withServices(!plan.getManifest().services().isEmpty());
+                .withServices(!plan.getManifest().services().isEmpty())
+                .withDurations(JobDurations.fromPlan(plan));
     }
 
     /** Returns a run that has no work, and so needs no plan that this version can execute. */

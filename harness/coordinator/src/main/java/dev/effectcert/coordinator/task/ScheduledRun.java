@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupSizes the host count of each group of the main work; a group cannot be split between agents
  * @param hasServices whether the engine has any
  * @param stallTimeout how long a task's status may stay unchanged, which must exceed the quiet window
+ * @param durations null if an earlier release stored the run
  * @param skipsWork whether the running items end early, and no other begins
  * @param abortCause why the run's tasks also end without a whole quiet window
  * @param outcome set once no task is left. It ends the scheduling; only the judge's verdict is published
@@ -27,6 +28,7 @@ public record ScheduledRun(
         LoadPolicy loadPolicy,
         Duration stallTimeout,
         boolean hasServices,
+        @Nullable JobDurations durations,
         boolean skipsWork,
         @Nullable String abortCause,
         @Nullable Outcome outcome) {
@@ -49,7 +51,7 @@ public record ScheduledRun(
             List<Integer> groupSizes,
             LoadPolicy loadPolicy,
             Duration stallTimeout) {
-        this(runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, false, false, null, null);
+        this(runId, team, submittedAt, items, groupSizes, loadPolicy, stallTimeout, false, null, false, null, null);
     }
 
     public boolean isAborted() {
@@ -66,6 +68,23 @@ public record ScheduledRun(
                 loadPolicy,
                 stallTimeout,
                 hasAny,
+                durations,
+                skipsWork,
+                abortCause,
+                outcome);
+    }
+
+    public ScheduledRun withDurations(JobDurations newDurations) {
+        return new ScheduledRun(
+                runId,
+                team,
+                submittedAt,
+                items,
+                groupSizes,
+                loadPolicy,
+                stallTimeout,
+                hasServices,
+                newDurations,
                 skipsWork,
                 abortCause,
                 outcome);
@@ -81,6 +100,7 @@ public record ScheduledRun(
                 loadPolicy,
                 stallTimeout,
                 hasServices,
+                durations,
                 true,
                 abortCause,
                 outcome);
@@ -99,6 +119,7 @@ public record ScheduledRun(
                         loadPolicy,
                         stallTimeout,
                         hasServices,
+                        durations,
                         true,
                         cause,
                         outcome);
@@ -114,6 +135,7 @@ public record ScheduledRun(
                 loadPolicy,
                 stallTimeout,
                 hasServices,
+                durations,
                 skipsWork,
                 abortCause,
                 outcome);
@@ -129,6 +151,7 @@ public record ScheduledRun(
                 loadPolicy,
                 stallTimeout,
                 hasServices,
+                durations,
                 skipsWork,
                 abortCause,
                 newOutcome);
