@@ -45,9 +45,9 @@ public final class CellCapacity {
     private static final double MAX_MEMORY_SHARE_WITHOUT_MAIN_WORK = 0.8;
     private static final double MAX_LIMIT_USAGE = 0.5;
     // Only a main deployment opens many further connections.
-    private static final double MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK = 0.7;
+    private static final double MAX_DESCRIPTOR_USAGE_WITHOUT_MAIN_WORK = 0.8;
     // A cell's pools grow with its jobs, and an agent without descriptors loses every unsealed task.
-    private static final double MAX_DESCRIPTOR_USAGE_FOR_REUSE = 0.8;
+    private static final double MAX_DESCRIPTOR_USAGE_FOR_REUSE = 0.86;
     // A retired cell frees its descriptors only after its quiet window, so the others must stop growing meanwhile.
     private static final double MAX_DESCRIPTOR_USAGE_FOR_JOB = 0.9;
     private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(250);

@@ -195,26 +195,28 @@ class CellCapacityTest {
     @Test
     void shouldUseMoreDescriptorsWithoutMainWork() {
         addCells(10, State.WORKING);
-        machine.descriptorUsage = 0.6;
+        machine.descriptorUsage = 0.79;
         assertThat(capacity.measureOffer().cellCount()).isEqualTo(10);
         mainTask.close();
         assertThat(capacity.measureOffer().cellCount()).isEqualTo(14);
+        machine.descriptorUsage = 0.8;
+        assertThat(capacity.measureOffer().cellCount()).isEqualTo(10);
     }
 
     @Test
     void shouldRetireOnlyTheCellsThatHaveOutgrownTheDescriptors() {
         List<CellCapacity.CellTask> cells =
                 Stream.generate(capacity::addCellTask).limit(20).toList();
-        assertThat(retireCells(cells, 0.79)).isEmpty();
+        assertThat(retireCells(cells, 0.85)).isEmpty();
 
-        // At 4.2% each, 17 cells use about 70%.
-        assertThat(retireCells(cells, 0.84)).hasSize(3);
-        assertThat(retireCells(cells, 0.84)).as("before they have sealed").hasSize(3);
+        // At 4.5% each, 18 cells use about 80%.
+        assertThat(retireCells(cells, 0.9)).hasSize(2);
+        assertThat(retireCells(cells, 0.9)).as("before they have sealed").hasSize(2);
         List<CellCapacity.CellTask> retired = retireCells(cells, 0.95);
-        assertThat(retired).hasSize(5);
+        assertThat(retired).hasSize(3);
 
         retired.forEach(CellCapacity.CellTask::close);
-        assertThat(retireCells(cells, 0.72)).as("after their seals").isEqualTo(retired);
+        assertThat(retireCells(cells, 0.82)).as("after their seals").isEqualTo(retired);
     }
 
     @Test
