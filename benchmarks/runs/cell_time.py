@@ -95,7 +95,7 @@ def add_attempt(totals: Totals, records: list[Record]) -> None:
 
 
 def add_gap(totals: Totals, records: list[Record]) -> None:
-    """`records` begin with the end of an attempt or the start of the cell, and end with the next attempt or the quiet phase."""
+    """`records` span from an attempt or the start of the cell to the next attempt or the quiet phase."""
     types = {record.type for record in records}
     start, end = records[0].seconds, records[-1].seconds
     last_completion = max((record.seconds for record in records if record.type == "WorkflowCompleted"), default=start)
