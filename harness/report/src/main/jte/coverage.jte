@@ -67,6 +67,16 @@
   @endif
   @if(coverage.tasks() != null)
     <p id="tasks">The run had ${Formats.formatQuantity(coverage.tasks().total(), "task")}. Lost, disturbed or stopped, and so without coverage: ${coverage.tasks().discarded()}.</p>
+    @if(coverage.tasks().discardedTasks() != null)
+      <details open>
+        <summary>Why each of those tasks gave no coverage</summary>
+        <ul id="discarded-tasks">
+          @for(Coverage.DiscardedTask task : coverage.tasks().discardedTasks())
+            <li>${task.formatDescription()}</li>
+          @endfor
+        </ul>
+      </details>
+    @endif
     @template.listing("Findings that an interrupted task left undecided", coverage.tasks().undecidedFindings())
     @template.listing("Failures of the engine's processes that did not recur", coverage.tasks().processFailures())
   @endif

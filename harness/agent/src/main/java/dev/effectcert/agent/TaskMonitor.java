@@ -6,6 +6,7 @@ import dev.effectcert.protocol.config.Durations;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,14 @@ final class TaskMonitor {
      * @param interval the time since the previous sample
      * @param hasCanaryLapsed the only sign of an outage of the witness while the task records nothing else
      * @param awaitsQuiet false while the seal is prepared, and for a task that seals without a window
-     * @param isQuietDelayed whether a stall has been deducted from {@code accruedQuiet}
+     * @param deductedStallCount the stalls of the lab so far whose time has accrued no quiet
      */
     record Sample(
             Duration interval,
             Duration storageDelay,
             boolean hasCanaryLapsed,
             boolean awaitsQuiet,
-            boolean isQuietDelayed,
+            long deductedStallCount,
             Duration accruedQuiet) {}
 
     private final Plan plan;
@@ -41,8 +42,9 @@ final class TaskMonitor {
     /** Null before the quiet window. */
     private volatile @Nullable DrainTimer drainTimer;
 
-    private volatile boolean isQuietDisturbed;
-    // The thread that takes the samples owns these two.
+    private final AtomicBoolean hasNewOutage = new AtomicBoolean();
+    // The thread that takes the samples owns these three.
+    private long deductedStallCount;
     private boolean isPastDrainDeadline;
     private Duration canaryLapse = Duration.ZERO;
 
@@ -72,9 +74,10 @@ final class TaskMonitor {
         DrainTimer timer = sample.awaitsQuiet() ? drainTimer : null;
         boolean hasLapsed = timer != null && sample.hasCanaryLapsed();
         canaryLapse = hasLapsed ? canaryLapse.plus(sample.interval()) : Duration.ZERO;
-        if (hasLapsed) {
-            isQuietDisturbed = true;
+        if (hasLapsed || sample.deductedStallCount() != deductedStallCount) {
+            hasNewOutage.set(true);
         }
+        deductedStallCount = sample.deductedStallCount();
         noteOutage(sample.interval(), "it did not run");
         noteOutage(sample.storageDelay(), "it reached no witness majority");
         if (Collections.max(List.of(sample.storageDelay(), canaryLapse)).compareTo(outageTimeout) > 0) {
@@ -85,27 +88,35 @@ final class TaskMonitor {
                 && Collections.max(List.of(sample.interval(), sample.storageDelay()))
                                 .compareTo(toleratedOutage)
                         <= 0;
-        if (timer != null && isLabRunning && timer.advanceTime(sample.interval(), sample.accruedQuiet())) {
-            passDeadline(isQuietDisturbed || sample.isQuietDelayed());
+        if (timer == null || !isLabRunning) {
+            return;
+        }
+        if (hasNewOutage.getAndSet(false)) {
+            timer.noteStall();
+        }
+        switch (timer.advanceTime(sample.interval(), sample.accruedQuiet())) {
+            case IN_TIME -> {}
+            case ENGINE_LATE -> passDeadline();
+            // If the engine is the cause, it misses the deadline again in the next task.
+            case LAB_UNSTABLE ->
+                failureHandler.accept(
+                        "repeated stalls of the lab delayed the quiet window far beyond the drain deadline");
         }
     }
 
     /** An outage of {@code barrierTimeout} expires the harness's own waits in an experiment, which would block the run. */
     void noteOutage(Duration duration, String problem) {
-        if (drainTimer != null && duration.compareTo(toleratedOutage) > 0) {
-            isQuietDisturbed = true;
+        if (duration.compareTo(toleratedOutage) > 0) {
+            hasNewOutage.set(true);
         }
         if (duration.compareTo(criticalOutage) >= 0 && isTimeCritical.getAsBoolean()) {
             failureHandler.accept(problem + " for " + duration.toMillis() + " ms");
         }
     }
 
-    private void passDeadline(boolean hasLabStalled) {
+    private void passDeadline() {
         if (isPastDrainDeadline) {
             failureHandler.accept("the quiet window did not accrue although every host was stopped");
-        } else if (hasLabStalled) {
-            // If the engine is the cause, it misses the deadline again in the next task.
-            failureHandler.accept("a stall of the lab may have delayed the quiet window beyond the drain deadline");
         } else {
             isPastDrainDeadline = true;
             drainTimer = new DrainTimer(plan, plan.getDrainDeadline().plus(outageTimeout));

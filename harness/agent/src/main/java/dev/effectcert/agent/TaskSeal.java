@@ -93,7 +93,7 @@ final class TaskSeal {
         return isHeld;
     }
 
-    /** A host that still hangs restarts the quiet window only once its stall is on record. */
+    /** A host that still hangs prolongs the quiet window only once its stall is on record. */
     private boolean observeHosts(Supplier<CompletableFuture<Boolean>> step) {
         work.listHosts().forEach(Host::recordCurrentStall);
         return Waits.awaitResult(step.get());

@@ -240,7 +240,7 @@ final class TaskSession implements AutoCloseable {
                     Duration.ofMillis(gateway.getCounters().storageDelayMs()),
                     gateway.hasCanaryLapsed(),
                     !gateway.isSealPrepared() && !work.isStopped(),
-                    gateway.isQuietDelayed(),
+                    gateway.getDeductedStallCount(),
                     gateway.getAccruedQuiet()));
         }
     }

@@ -2,6 +2,7 @@ package dev.effectcert.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.agent.DrainTimer.State;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.protocol.manifest.Manifests;
@@ -21,19 +22,30 @@ class DrainTimerTest {
     void shouldLetAWindowThatBeganInTimeEndAfterTheTimeout() {
         Duration accrued = PLAN.getQuietWindow().minus(TICK);
 
-        assertThat(timer.advanceTime(TIMEOUT, Duration.ZERO)).isFalse();
-        assertThat(timer.advanceTime(accrued, accrued)).isFalse();
-        assertThat(timer.advanceTime(TICK, Duration.ZERO)).isTrue();
+        assertThat(timer.advanceTime(TIMEOUT, Duration.ZERO)).isEqualTo(State.IN_TIME);
+        assertThat(timer.advanceTime(accrued, accrued)).isEqualTo(State.IN_TIME);
+        assertThat(timer.advanceTime(TICK, Duration.ZERO)).isEqualTo(State.ENGINE_LATE);
     }
 
     @Test
     void shouldAllowTimeForClosingWorkflowsOnceAWindowWasFull() {
         Duration window = PLAN.getQuietWindow();
-        assertThat(timer.advanceTime(window, window)).isFalse();
+        assertThat(timer.advanceTime(window, window)).isEqualTo(State.IN_TIME);
 
         assertThat(timer.advanceTime(
                         TIMEOUT.plus(window.multipliedBy(2)).plus(PLAN.getProgressTimeout()), Duration.ZERO))
-                .isFalse();
-        assertThat(timer.advanceTime(TICK, Duration.ZERO)).isTrue();
+                .isEqualTo(State.IN_TIME);
+        assertThat(timer.advanceTime(TICK, Duration.ZERO)).isEqualTo(State.ENGINE_LATE);
+    }
+
+    @Test
+    void shouldNotCountTheWaitForAnotherMember() {
+        Duration wait = TIMEOUT.multipliedBy(100);
+        assertThat(timer.advanceTime(PLAN.getQuietWindow(), PLAN.getQuietWindow()))
+                .isEqualTo(State.IN_TIME);
+        assertThat(timer.advanceTime(wait, PLAN.getTotalQuiet().plus(wait))).isEqualTo(State.IN_TIME);
+
+        // A step of that member's closing workflow runs here.
+        assertThat(timer.advanceTime(TICK, PLAN.getQuietWindow())).isEqualTo(State.IN_TIME);
     }
 }

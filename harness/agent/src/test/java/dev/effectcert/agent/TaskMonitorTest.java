@@ -22,12 +22,12 @@ class TaskMonitorTest {
     private static final Duration TICK = Duration.ofMillis(100);
     private static final String HOSTS_STOPPED = "hosts stopped";
 
-    private static final Sample RESTLESS = new Sample(TICK, Duration.ZERO, false, true, false, Duration.ZERO);
-    private static final Sample PREPARED = new Sample(TICK, Duration.ZERO, true, false, false, Duration.ZERO);
-    private static final Sample LAPSED = new Sample(TICK, Duration.ZERO, true, true, false, Duration.ZERO);
-    private static final Sample UNSTORED = new Sample(TICK, Duration.ofSeconds(6), false, true, false, Duration.ZERO);
+    private static final Sample RESTLESS = new Sample(TICK, Duration.ZERO, false, true, 0, Duration.ZERO);
+    private static final Sample PREPARED = new Sample(TICK, Duration.ZERO, true, false, 0, Duration.ZERO);
+    private static final Sample LAPSED = new Sample(TICK, Duration.ZERO, true, true, 0, Duration.ZERO);
+    private static final Sample UNSTORED = new Sample(TICK, Duration.ofSeconds(6), false, true, 0, Duration.ZERO);
     private static final Sample PAUSED =
-            new Sample(Duration.ofSeconds(6), Duration.ZERO, false, true, false, Duration.ZERO);
+            new Sample(Duration.ofSeconds(6), Duration.ZERO, false, true, 0, Duration.ZERO);
 
     private final List<String> events = new ArrayList<>();
     private boolean isTimeCritical;
@@ -56,24 +56,43 @@ class TaskMonitorTest {
 
     @ParameterizedTest
     @MethodSource("listOutages")
-    void shouldNeitherCountAnOutageNorBlameTheEngineAfterIt(Sample outage) {
+    void shouldGiveTheEngineItsWholeDeadlineAfterAnOutage(Sample outage) {
         monitor.startDrainDeadline();
+        repeatSample(RESTLESS, DEADLINE);
         repeatSample(outage, DEADLINE.multipliedBy(2));
         repeatSample(RESTLESS, DEADLINE);
         assertThat(events).isEmpty();
 
         monitor.acceptSample(RESTLESS);
 
-        assertThat(events).singleElement().asString().contains("a stall of the lab");
+        assertThat(events).containsExactly(HOSTS_STOPPED);
     }
 
     @Test
-    void shouldNotBlameTheEngineAfterADeductedStall() {
+    void shouldKeepATaskWhoseWindowStallsProlongBeyondTheDeadline() {
         monitor.startDrainDeadline();
 
-        repeatSample(new Sample(TICK, Duration.ZERO, false, true, true, Duration.ZERO), DEADLINE.plus(TICK));
+        // The samples go on while another thread of the agent stalls, and a fifth of the time accrues.
+        for (int stallCount = 1; stallCount <= PLAN.getTotalQuiet().dividedBy(TICK); stallCount++) {
+            repeatSample(
+                    new Sample(TICK, Duration.ZERO, false, true, stallCount, TICK.multipliedBy(stallCount)),
+                    TICK.multipliedBy(5));
+        }
 
-        assertThat(events).singleElement().asString().contains("a stall of the lab");
+        assertThat(events).isEmpty();
+    }
+
+    @Test
+    void shouldFailATaskWithoutBlamingTheEngineIfTheStallsNeverEnd() {
+        monitor.startDrainDeadline();
+        for (int stallCount = 1; stallCount <= DEADLINE.multipliedBy(3).dividedBy(TICK); stallCount++) {
+            monitor.acceptSample(new Sample(TICK, Duration.ZERO, false, true, stallCount, Duration.ZERO));
+        }
+        assertThat(events).isEmpty();
+
+        monitor.acceptSample(RESTLESS);
+
+        assertThat(events).singleElement().asString().contains("repeated stalls of the lab");
     }
 
     @Test

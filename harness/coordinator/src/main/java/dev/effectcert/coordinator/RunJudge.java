@@ -140,6 +140,14 @@ public final class RunJudge implements AutoCloseable {
         if (!evidence.getRun().hasMainDeployment()) {
             getExporter(fencedTask).setCellTraits(judged.getCellTraits());
         }
+        // The loop has already logged the failure of a task that did not seal.
+        judged.findDiscardCause()
+                .filter(_ -> fencedTask.failure() == null)
+                .ifPresent(cause -> LOG.warn(
+                        "Task {} of run {} gives no coverage: {}",
+                        fencedTask.id().number(),
+                        fencedTask.id().runId(),
+                        cause));
         judged.findViolation().ifPresent(finding -> noteViolation(evidence.getRun(), finding));
         if (judged.hasEngineFailed()) {
             hasEngineFailed = true;

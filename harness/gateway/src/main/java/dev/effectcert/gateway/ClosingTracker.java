@@ -78,10 +78,14 @@ final class ClosingTracker {
 
     /** Returns true once for each idle window that is full. */
     boolean startClosing(long nowNs) {
-        if (isPastDrainDeadline || startedRound == quiet.getRestartCount() || quiet.getAccruedNs(nowNs) < windowNs) {
+        if (isPastDrainDeadline
+                || startedRound == quiet.getRestartCount()
+                || quiet.hasCanaryLapsed(nowNs)
+                || quiet.getAccruedNs(nowNs) < windowNs) {
             return false;
         }
         startedRound = quiet.getRestartCount();
+        quiet.completeWindow(nowNs);
         return true;
     }
 
@@ -92,13 +96,15 @@ final class ClosingTracker {
 
     long getAccruedNs(long nowNs) {
         long accruedNs = quiet.getAccruedNs(nowNs);
+        // A request that failed in a stall is sent again within the horizon after it.
+        long maxAccruedNs = Math.min(accruedNs, windowNs + quiet.measureTimeSinceLongStallNs(nowNs));
         if (isPastDrainDeadline) {
-            return accruedNs;
+            return maxAccruedNs;
         }
         long extensionNs = Math.clamp(waits.getMaxTotalNs(), horizonNs, windowNs) - horizonNs;
         long afterClosingNs =
                 endedRound == quiet.getRestartCount() ? Math.max(0, accruedNs - lastActivityNs - extensionNs) : 0;
-        return Math.min(accruedNs, windowNs + afterClosingNs);
+        return Math.min(maxAccruedNs, windowNs + afterClosingNs);
     }
 
     private boolean isClosingEvent(int cell, Event event) {

@@ -47,7 +47,7 @@ public interface Gateway extends DeploymentGateway {
     /** Has no effect if the window has restarted since {@link #startClosing}. */
     void endClosing();
 
-    /** Counts the events that restart the quiet window or belong to a closing workflow, held ones included. */
+    /** Counts the long stalls, and the events that restart the quiet window or belong to a closing workflow, held ones included. */
     long getActivityCount();
 
     /** Returns what the clock of the records read when {@link System#nanoTime} read {@code nanoTime}. */
@@ -56,8 +56,8 @@ public interface Gateway extends DeploymentGateway {
     /** Returns whether no canary has passed for so long that no quiet accrues. */
     boolean hasCanaryLapsed();
 
-    /** Returns whether a stall has been deducted from the quiet of this quiet phase. */
-    boolean isQuietDelayed();
+    /** Counts the stalls of the lab whose time accrues no quiet. */
+    long getDeductedStallCount();
 
     /**
      * Drains the sockets and stores every record. Idempotent.

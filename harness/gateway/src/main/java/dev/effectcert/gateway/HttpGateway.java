@@ -256,8 +256,8 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public boolean isQuietDelayed() {
-        return sequencer.isQuietDelayed();
+    public long getDeductedStallCount() {
+        return sequencer.getDeductedStallCount();
     }
 
     @Override

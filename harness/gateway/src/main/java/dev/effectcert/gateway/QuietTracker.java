@@ -30,7 +30,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Derives the accrued quiet from an agent's events in sequence order. Guarded by the lock of {@link Sequencer}. */
+/**
+ * Derives the accrued quiet from an agent's events in sequence order. Activity of the engine restarts the window. A stall only
+ * prolongs it, since its time is deducted. Guarded by the lock of {@link Sequencer}.
+ */
 final class QuietTracker {
     /** A host by index, a service by name or a fault by id, within its deployment. */
     private record Subject(int cell, Object key) {}
@@ -45,12 +48,15 @@ final class QuietTracker {
     private boolean isQuietPhase;
     private boolean isPastDrainDeadline;
     private long quietStartNs;
-    /** No stall before this time can shorten the accrued quiet again. */
-    private long deductedUntilNs;
+    /** Those since {@code quietStartNs}. */
+    private final PeriodUnion stalls = new PeriodUnion();
+    /** The time at which the window was found full. */
+    private long completedNs = Long.MIN_VALUE;
 
+    private long lastLongStallEndNs;
     private long restartCount;
-
-    private boolean isQuietDelayed;
+    private long longStallCount;
+    private long labStallCount;
     private long lastCanaryNs;
 
     QuietTracker(Duration canaryLapse) {
@@ -67,14 +73,23 @@ final class QuietTracker {
     }
 
     private void observeEvent(int cell, Event event, long timeNs) {
-        if (restartsQuiet(cell, event, timeNs)) {
-            quietStartNs = timeNs;
-            deductedUntilNs = timeNs;
-            restartCount++;
+        if (restartsQuiet(event)) {
+            restartWindow(timeNs);
         }
         switch (event) {
-            case CanaryPlanted _ -> lastCanaryNs = timeNs;
-            case DiskStalled stall -> deductStall(stall.durationNs(), timeNs);
+            case CanaryPlanted _ -> {
+                labStallCount += deductLongStall(timeNs - lastCanaryNs, timeNs) ? 1 : 0;
+                lastCanaryNs = timeNs;
+            }
+            // Hosts that cannot reach their services are silent, while canaries still pass.
+            case AgentStalled stall -> labStallCount += deductLongStall(stall.durationNs(), timeNs) ? 1 : 0;
+            // So is a host that hangs.
+            case HostStalled stall when !hasJumped(cell) -> deductLongStall(stall.durationNs(), timeNs);
+            // So is an engine that cannot commit.
+            case DiskStalled stall -> {
+                deductStall(stall.durationNs(), timeNs);
+                labStallCount++;
+            }
             case HostStarting starting ->
                 unreadyProcesses.add(new Subject(cell, starting.sender().host()));
             case HostExited exited ->
@@ -87,17 +102,24 @@ final class QuietTracker {
             case FaultHealed healed -> activeFaults.remove(new Subject(cell, healed.fault()));
             case FaultSkipped skipped -> activeFaults.remove(new Subject(cell, skipped.fault()));
             case ExperimentStarted started when started.experiment().hasClockJump() -> jumpedCells.add(cell);
-            case PhaseStarted started -> {
-                isQuietPhase = started.phase() == Phase.QUIET;
-                isQuietDelayed = false;
-            }
+            case PhaseStarted started -> isQuietPhase = started.phase() == Phase.QUIET;
             case DrainDeadlinePassed _ -> isPastDrainDeadline = true;
             default -> {}
         }
     }
 
-    boolean isQuietDelayed() {
-        return isQuietPhase && isQuietDelayed;
+    long getLongStallCount() {
+        return longStallCount;
+    }
+
+    /** Counts the stalls of the lab that were deducted. That of a host alone may be the engine's. */
+    long getLabStallCount() {
+        return labStallCount;
+    }
+
+    /** A long stall that began before {@code nowNs} restarts the window from now on, since the window was then incomplete. */
+    void completeWindow(long nowNs) {
+        completedNs = nowNs;
     }
 
     boolean hasJumped(int cell) {
@@ -108,37 +130,57 @@ final class QuietTracker {
         return restartCount;
     }
 
+    /** Moves with each restart and each deduction. */
     long getQuietStartNs() {
-        return quietStartNs;
+        return quietStartNs + stalls.getTotalNs();
     }
 
     long getAccruedNs(long nowNs) {
         boolean isEngineReady = isPastDrainDeadline || unreadyProcesses.isEmpty();
-        return isQuietPhase && isEngineReady && activeFaults.isEmpty() && !hasCanaryLapsed(nowNs)
-                ? nowNs - quietStartNs
+        long endNs = hasCanaryLapsed(nowNs) ? lastCanaryNs : nowNs;
+        return isQuietPhase && isEngineReady && activeFaults.isEmpty()
+                ? Math.max(0, endNs - quietStartNs - stalls.measureUntil(endNs))
                 : 0;
     }
 
-    private boolean restartsQuiet(int cell, Event event, long timeNs) {
+    long measureTimeSinceLongStallNs(long nowNs) {
+        return hasCanaryLapsed(nowNs) ? 0 : nowNs - lastLongStallEndNs;
+    }
+
+    private static boolean restartsQuiet(Event event) {
         return switch (event) {
             case Attempt attempt -> attempt.sender().isEngineHost();
-            case CanaryPlanted _ -> hasCanaryLapsed(timeNs);
-            // Hosts that cannot reach their services are silent, while canaries still pass.
-            case AgentStalled stall -> stall.durationNs() > canaryLapseNs;
-            // So is a host that hangs.
-            case HostStalled stall -> stall.durationNs() > canaryLapseNs && !hasJumped(cell);
-            case ServiceDelayed _, StatusDelayed _ -> false;
+            case HostStalled _, ServiceDelayed _, StatusDelayed _ -> false;
             case InvalidRequest _, AttemptRefused _, HostEvent _, FaultEvent _, PhaseStarted _, DrainDeadlinePassed _ ->
                 true;
             default -> false;
         };
     }
 
-    /** An engine that cannot commit is silent. A restart of the window would more often miss the drain deadline. */
+    private void restartWindow(long timeNs) {
+        quietStartNs = timeNs;
+        stalls.clear();
+        completedNs = Long.MIN_VALUE;
+        restartCount++;
+    }
+
+    /** Returns whether {@code durationNs} is long enough to be deducted. */
+    private boolean deductLongStall(long durationNs, long endNs) {
+        if (durationNs <= canaryLapseNs) {
+            return false;
+        }
+        lastLongStallEndNs = endNs;
+        longStallCount++;
+        if (endNs - durationNs < completedNs) {
+            restartWindow(endNs);
+        } else {
+            deductStall(durationNs, endNs);
+        }
+        return true;
+    }
+
     private void deductStall(long durationNs, long endNs) {
-        quietStartNs += Math.min(durationNs, endNs - deductedUntilNs);
-        deductedUntilNs = endNs;
-        isQuietDelayed = true;
+        stalls.addPeriod(Math.max(quietStartNs, endNs - durationNs), endNs);
     }
 
     boolean hasCanaryLapsed(long nowNs) {

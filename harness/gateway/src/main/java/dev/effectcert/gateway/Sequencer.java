@@ -89,7 +89,7 @@ final class Sequencer {
     }
 
     synchronized long getActivityCount() {
-        return quiet.getRestartCount() + closingEventCount;
+        return quiet.getRestartCount() + quiet.getLongStallCount() + closingEventCount;
     }
 
     /** Passes the record of {@code event} to {@code queue} under the lock, so that none is queued after the seal. */
@@ -166,8 +166,8 @@ final class Sequencer {
         return quiet.hasCanaryLapsed(getTimeNs());
     }
 
-    synchronized boolean isQuietDelayed() {
-        return quiet.isQuietDelayed();
+    synchronized long getDeductedStallCount() {
+        return quiet.getLabStallCount();
     }
 
     synchronized boolean isObserving() {

@@ -79,19 +79,20 @@ class QuietTrackerTest {
     }
 
     @Test
-    void shouldRestartAfterCanaryLapse() {
+    void shouldDeductACanaryLapse() {
         tracker.observeEvent(CANARY, 800);
         assertThat(tracker.getAccruedNs(1600)).isEqualTo(1590);
-        assertThat(tracker.getAccruedNs(1801)).isZero();
+        assertThat(tracker.getAccruedNs(1801)).isEqualTo(790);
 
         tracker.observeEvent(CANARY, 1900);
-        assertThat(tracker.getAccruedNs(2000)).isEqualTo(100);
+        assertThat(tracker.getAccruedNs(2000)).isEqualTo(890);
     }
 
     @Test
-    void shouldRestartAfterHostStallLongerThanCanaryLapseUnlessItsClocksJumped() {
+    void shouldDeductAHostStallLongerThanCanaryLapseUnlessItsClocksJumped() {
         Injection jump = new Injection(Point.COMPLETION, ActionKind.JUMP_ALL_CLOCKS, Release.AT_ONCE);
         Experiment experiment = new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of(jump));
+        long labStallCount = tracker.getLabStallCount();
         tracker.observeEvent(new InCell(4, new ExperimentStarted(experiment)), 20);
         tracker.observeEvent(CANARY, 800);
         tracker.observeEvent(new HostStalled(HOST, 900), 1000);
@@ -99,26 +100,42 @@ class QuietTrackerTest {
         assertThat(tracker.getAccruedNs(1000)).isEqualTo(990);
 
         tracker.observeEvent(new InCell(5, new HostStalled(HOST, 1000)), 1100);
-        assertThat(tracker.getAccruedNs(1150)).isEqualTo(50);
+        assertThat(tracker.getAccruedNs(1150)).isEqualTo(90 + 50);
+        assertThat(tracker.getLabStallCount()).isEqualTo(labStallCount);
     }
 
     @Test
-    void shouldRestartAfterAgentStallLongerThanCanaryLapse() {
+    void shouldDeductAnAgentStallLongerThanCanaryLapse() {
+        long labStallCount = tracker.getLabStallCount();
         tracker.observeEvent(CANARY, 800);
         tracker.observeEvent(new AgentStalled(900), 1000);
         assertThat(tracker.getAccruedNs(1000)).isEqualTo(990);
 
         tracker.observeEvent(new AgentStalled(1000), 1100);
-        assertThat(tracker.getAccruedNs(1150)).isEqualTo(50);
+        assertThat(tracker.getAccruedNs(1150)).isEqualTo(90 + 50);
+        assertThat(tracker.getLabStallCount()).isEqualTo(labStallCount + 1);
+    }
+
+    @Test
+    void shouldDeductOverlappingRecordsOfOneStallOnceAndRestartForALaterAttempt() {
+        tracker.observeEvent(CANARY, 800);
+        tracker.observeEvent(new HostStalled(HOST, 2000), 2900);
+        tracker.observeEvent(new AgentStalled(1900), 2950);
+        tracker.observeEvent(CANARY, 3000);
+        assertThat(tracker.getAccruedNs(3100)).isEqualTo(790 + 100);
+
+        tracker.observeEvent(GatewayFixture.createAttempt("a"), 3100);
+        assertThat(tracker.getAccruedNs(3150)).isEqualTo(50);
     }
 
     @Test
     void shouldAccrueNoQuietWhileTheDiskHangs() {
+        long labStallCount = tracker.getLabStallCount();
         tracker.observeEvent(new DiskStalled(100), 300);
         tracker.observeEvent(new DiskStalled(400), 600);
 
         assertThat(tracker.getAccruedNs(700)).isEqualTo(690 - 400);
-        assertThat(tracker.isQuietDelayed()).isTrue();
+        assertThat(tracker.getLabStallCount()).isEqualTo(labStallCount + 2);
     }
 
     static Stream<Arguments> listInterruptions() {

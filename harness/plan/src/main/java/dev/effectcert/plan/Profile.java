@@ -179,7 +179,7 @@ public record Profile(
      * @param redeliverySlack added to the declared horizon before a resend contradicts the manifest
      * @param barrierTimeout how long a barrier waits to fill, and a lockstep round waits for a racer
      * @param serviceTimeout how long a lockstep round waits for a service's reply
-     * @param canaryLapse a longer gap between acknowledged canaries restarts the quiet window
+     * @param canaryLapse a longer gap between acknowledged canaries does not count toward the quiet window
      * @param progressTimeout the floor of {@link Plan#getProgressTimeout}
      */
     public record Windows(
@@ -190,7 +190,7 @@ public record Profile(
             Duration serviceTimeout,
             Duration canaryLapse,
             Duration progressTimeout) {
-        /** A longer stall restarts the quiet window. The margin covers the time between the last check and the seal's record. */
+        /** A longer stall does not count toward the quiet window. The margin covers the time between the last check and the seal's record. */
         public static Duration computeRestartThreshold(Duration canaryLapse) {
             return canaryLapse.multipliedBy(9).dividedBy(10);
         }

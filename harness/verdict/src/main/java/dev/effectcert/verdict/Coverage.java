@@ -46,15 +46,35 @@ public record Coverage(
      * @param undecidedFindings the first 100 that a missing record could refute. From rules version 6 on, they deny a pass
      * @param processFailures the first 100 failures of an engine's process that did not recur in the same experiment
      * @param firstLossCause null unless an agent recorded why it lost a task, which one that is killed cannot do
+     * @param discardedTasks the first {@link #MAX_LISTED_COUNT} of the {@code discarded}; null if there is none, or before rules version 6
      */
     public record Tasks(
             int total,
             int discarded,
             List<Finding> undecidedFindings,
             List<Finding> processFailures,
-            @Nullable String firstLossCause) {
+            @Nullable String firstLossCause,
+            @Nullable List<DiscardedTask> discardedTasks) {
+        public static final int MAX_LISTED_COUNT = 100;
+
+        public Tasks(
+                int total,
+                int discarded,
+                List<Finding> undecidedFindings,
+                List<Finding> processFailures,
+                @Nullable String firstLossCause) {
+            this(total, discarded, undecidedFindings, processFailures, firstLossCause, null);
+        }
+
         public Stream<Finding> streamFindings() {
             return Stream.concat(undecidedFindings.stream(), processFailures.stream());
+        }
+    }
+
+    /** A task whose work had to run again, and why. */
+    public record DiscardedTask(int number, boolean hasMainDeployment, String cause) {
+        public String formatDescription() {
+            return "Task %s (%s): %s".formatted(number, hasMainDeployment ? "the main deployment" : "a cell", cause);
         }
     }
 

@@ -11,6 +11,7 @@ import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.HostEvent.ClocksShifted;
 import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceDelayed;
+import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowSubmitted;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -85,6 +86,28 @@ class ClosingTest {
         addEvents(closingMs, listClosingEvents());
 
         assertThat(history.judgeReasons()).isEqualTo(NOT_OBSERVED);
+    }
+
+    /** The stall of 2.2 s lies in the middle of the window, and the canaries begin early enough to make up for it. */
+    @ParameterizedTest
+    @CsvSource({"false, 0, true", "false, 1, false", "true, 0, true", "true, 1, false"})
+    void shouldRequireAWholeWindowOutsideOfTheStalls(boolean isOfHost, long delayMs, boolean isObserved) {
+        long stallMs = 2200;
+        long stallNs = stallMs * 1_000_000;
+        new PassingRun(history).addCanary(/* agent= */ 0, windowStartMs - 1500, /* index= */ 16, /* shard= */ 0);
+        List<Event> closing = CellScript.listClosingEvents(history.plan, createWorkflow(1));
+        cell.advanceTo(windowStartMs - stallMs + delayMs - 20)
+                .submitWorkflow()
+                .sendEffect(A, "first")
+                .completeWorkflow();
+        if (isOfHost) {
+            addEvents(windowStartMs + 3000, List.of(new HostStalled(B, stallNs)));
+        } else {
+            history.addEvents(windowStartMs + 3000, 0, new AgentStalled(stallNs));
+        }
+        addEvents(closingMs, closing);
+
+        assertThat(history.judgeReasons()).isEqualTo(isObserved ? Map.of() : NOT_OBSERVED);
     }
 
     @Test

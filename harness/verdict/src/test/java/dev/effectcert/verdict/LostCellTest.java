@@ -58,8 +58,15 @@ class LostCellTest {
 
         Verdict verdict = run.addPassingCell().judgeRun();
         assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
+        String cause = "Agent 0 recorded: the disk is full";
         assertThat(verdict.coverage().tasks())
-                .isEqualTo(new Coverage.Tasks(4, 1, List.of(), List.of(), "Agent 0 recorded: the disk is full"));
+                .isEqualTo(new Coverage.Tasks(
+                        4,
+                        1,
+                        List.of(),
+                        List.of(),
+                        cause,
+                        List.of(new Coverage.DiscardedTask(LOST_TASK, false, cause))));
 
         run.getTask(LOST_TASK).removeStream(new StreamId(0, 0, 0));
         assertThat(run.judgeRun().outcome()).as("with a missing stream").isEqualTo(Outcome.RUNNER_BLOCKED);

@@ -220,6 +220,26 @@ class MainTaskTest {
         assertThat(run.judgeRun().outcome()).isEqualTo(expected);
     }
 
+    @Test
+    void shouldSayWhyEachMainTaskWasRepeated() {
+        startRun(Guarantee.EXACTLY_ONCE);
+        first.removeEvents(WorkflowCompleted.class, event -> event.workflow() == 0);
+        first.addEvents(30_000, 0, new AgentStalled(MILLISECONDS.toNanos(30_000)));
+        run.addMain();
+        run.loseTask(2, 1000);
+        run.addMain();
+
+        assertThat(run.judgeTask(FIRST_TASK).findDiscardCause()).contains("Agent 0 stalled for at least 30000 ms.");
+        assertThat(run.judgeTask(3).findDiscardCause()).isEmpty();
+        assertThat(run.judgeRun().coverage().tasks().discardedTasks())
+                .extracting(Coverage.DiscardedTask::formatDescription)
+                .satisfiesExactly(
+                        text -> assertThat(text)
+                                .isEqualTo("Task 1 (the main deployment): Agent 0 stalled for at least 30000 ms."),
+                        text -> assertThat(text)
+                                .startsWith("Task 2 (the main deployment): Its records end without a seal"));
+    }
+
     /** Agent 0 runs the services, without which no host starts. */
     @ParameterizedTest
     @CsvSource({"5000, BLOCKED, BLOCKED", "1000, INCONCLUSIVE, RUNNER_BLOCKED"})

@@ -100,7 +100,7 @@ record PassingRun(History history) {
         }
     }
 
-    private void addCanary(int agent, long timeMs, int index, int shard) {
+    void addCanary(int agent, long timeMs, int index, int shard) {
         int step = history.plan.getFirstCanaryStep() + index;
         Attempt first = createAttempt(step, Sender.CANARY, "first");
         history.addEvents(

@@ -67,6 +67,9 @@ class SealedCellTest {
         assertThat(verdict.coverage().tasks().processFailures())
                 .singleElement()
                 .returns(SINGLE.computeId(), Finding::experiment);
+        assertThat(verdict.coverage().tasks().discardedTasks())
+                .singleElement()
+                .matches(task -> task.formatDescription().matches("Task 1 \\(a cell\\): .*A process failed.*"));
 
         startSingle(run.addCell()).addEvents(STOP);
         assertThat(run.judgeRun().getResult(Requirement.BOUNDED_REDELIVERY).reason())

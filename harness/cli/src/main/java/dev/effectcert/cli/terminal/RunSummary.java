@@ -28,6 +28,8 @@ public final class RunSummary {
     private static final List<String> OUTPUT_ENTRIES = List.of(
             "verdict.json", "report.html", "junit.xml", RunExecution.EVIDENCE_DIRECTORY, RunExecution.LOG_DIRECTORY);
 
+    private static final int MAX_DISCARDED_TASK_COUNT = 3;
+
     private RunSummary() {}
 
     public static String formatSummary(RunResult result, Path outputDirectory) {
@@ -137,7 +139,11 @@ public final class RunSummary {
         if (tasks != null && tasks.discarded() > 0) {
             text.append("%s of %s tasks gave no coverage, because they were lost, disturbed or stopped\n"
                     .formatted(tasks.discarded(), tasks.total()));
-            if (tasks.firstLossCause() != null) {
+            if (tasks.discardedTasks() != null) {
+                tasks.discardedTasks().stream()
+                        .limit(MAX_DISCARDED_TASK_COUNT)
+                        .forEach(task -> text.append("  " + task.formatDescription() + "\n"));
+            } else if (tasks.firstLossCause() != null) {
                 text.append("First lost task: %s\n".formatted(tasks.firstLossCause()));
             }
         }

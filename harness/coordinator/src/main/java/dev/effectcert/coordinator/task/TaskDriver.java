@@ -50,8 +50,13 @@ final class TaskDriver {
         if (sequence >= minSequence) {
             statuses.put(memberIndex, status);
         }
-        long mark =
-                status.activityCount() + status.phaseCount() + status.reports().size();
+        // A window that stalls have prolonged still makes progress, and its agent bounds it.
+        long mark = status.activityCount()
+                + status.phaseCount()
+                + status.reports().size()
+                + (status.stage() == TaskStatus.Stage.ACTIVE
+                        ? status.quietAccrued().toSeconds()
+                        : 0);
         if (!Objects.equals(progressMarks.put(memberIndex, mark), mark)) {
             lastProgressNs = nowNs;
         }

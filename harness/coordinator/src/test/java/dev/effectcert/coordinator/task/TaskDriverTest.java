@@ -2,6 +2,7 @@ package dev.effectcert.coordinator.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.agent.api.task.Progress;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.TaskOrder;
@@ -37,6 +38,27 @@ class TaskDriverTest {
         assertThat(driver.advanceTask(cell, 2, 0, Duration.ofMinutes(1)).attempts())
                 .singleElement()
                 .returns(report, TaskRecord.Attempt::report);
+    }
+
+    @Test
+    void shouldTakeTheAccrualOfQuietForProgress() {
+        Duration timeout = Duration.ofSeconds(10);
+        for (int second = 1; second <= 30; second++) {
+            TaskStatus status = new TaskStatus(
+                    ID,
+                    TaskStatus.Stage.ACTIVE,
+                    0,
+                    0,
+                    List.of(),
+                    new Progress.Counts(0, 0, 0, 0, 0),
+                    Duration.ofSeconds(Math.min(second, 19)),
+                    null);
+            long nowNs = Duration.ofSeconds(second).toNanos();
+            driver.acceptStatus(0, status, second, nowNs);
+
+            assertThat(driver.advanceTask(TASK, second, nowNs, timeout).failure() != null)
+                    .isEqualTo(second == 30);
+        }
     }
 
     @Test

@@ -28,7 +28,7 @@ record Closing(RunHistory history, boolean isCell) {
         return hasJumped() ? Optional.empty() : streamSubmissions(agent).reduce((_, later) -> later);
     }
 
-    Optional<Finding> findViolation(Recorded<?> seal) {
+    Optional<Finding> findViolation(Recorded<?> seal, WindowStalls.Window window) {
         int agent = seal.getAgent();
         Recorded<WorkflowSubmitted> submission = findSubmission(agent).orElse(null);
         if (submission == null) {
@@ -53,9 +53,10 @@ record Closing(RunHistory history, boolean isCell) {
         }
         Recorded<WorkflowCompleted> completion =
                 history.log().findCompletion(getWorkflow(submission)).orElseThrow();
-        long silenceNs =
-                seal.timeNs() - Math.max(completion.timeNs(), history.streams().getLastClosingAttemptNs(agent));
-        return silenceNs < Math.max(getHorizonNs(), measureWaitsNs(submission, completion))
+        TimeRange silence = new TimeRange(
+                Math.max(completion.timeNs(), history.streams().getLastClosingAttemptNs(agent)), seal.timeNs());
+        long silenceNs = silence.getLengthNs() - silence.measureOverlapNs(window.mergeStalls());
+        return silenceNs < Math.max(getHorizonNs(), measureWaitsNs(window, submission, completion))
                 ? Optional.of(new Finding(
                         Reason.QUIET_NOT_OBSERVED,
                         null,
@@ -66,14 +67,19 @@ record Closing(RunHistory history, boolean isCell) {
     }
 
     /** Returns the part of the idle window in which a service may have hung. The agent had seen these records when it sealed. */
-    private long measureWaitsNs(Recorded<WorkflowSubmitted> submission, Recorded<WorkflowCompleted> completion) {
+    private long measureWaitsNs(
+            WindowStalls.Window window,
+            Recorded<WorkflowSubmitted> submission,
+            Recorded<WorkflowCompleted> completion) {
         List<TimeRange> waits = history.log().listEvents(ServiceDelayed.class, submission.getAgent()).stream()
                 .filter(wait -> wait.timeNs() <= completion.timeNs())
                 .map(wait -> new TimeRange(wait.timeNs() - wait.event().durationNs(), wait.timeNs()))
                 .toList();
-        return new TimeRange(
-                        submission.timeNs() - history.plan().getQuietWindow().toNanos(), submission.timeNs())
-                .measureOverlapNs(TimeRange.mergeRanges(waits));
+        List<TimeRange> mergedWaits = TimeRange.mergeRanges(waits);
+        return new TimeRange(window.period().minNs(), submission.timeNs())
+                .subtractRanges(window.mergeStalls()).stream()
+                        .mapToLong(part -> part.measureOverlapNs(mergedWaits))
+                        .sum();
     }
 
     /** Returns whether a closing workflow had made an attempt within {@code redeliveryHorizon} before {@code record}. */

@@ -34,8 +34,8 @@ public record JudgedCells(
     public record RowFinding(Requirement requirement, Finding finding) {}
 
     /** The cells whose work others have repeated, and the findings that the verdict only lists. */
-    public record Discarded(int cellCount, List<Finding> undecidedFindings, List<Finding> processFailures) {
-        public static final Discarded NONE = new Discarded(0, List.of(), List.of());
+    public record Discarded(List<Integer> cellNumbers, List<Finding> undecidedFindings, List<Finding> processFailures) {
+        public static final Discarded NONE = new Discarded(List.of(), List.of(), List.of());
     }
 
     public Optional<ExperimentResult> findExperiment(Finding finding) {

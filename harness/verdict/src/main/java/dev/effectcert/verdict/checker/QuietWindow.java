@@ -1,15 +1,11 @@
 package dev.effectcert.verdict.checker;
 
-import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
-import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.FaultEvent.FaultStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
-import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.HostEvent.ServiceExited;
 import dev.effectcert.evidence.event.HostEvent.ServiceReady;
 import dev.effectcert.evidence.event.Phase;
-import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.Sealed;
@@ -17,6 +13,7 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Profile;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Reason;
+import dev.effectcert.verdict.checker.WindowStalls.Window;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.text.Messages;
 import dev.effectcert.verdict.timeline.Recorded;
@@ -63,17 +60,23 @@ record QuietWindow(RunHistory history, Closing closing) {
         }
         for (int agent = 0; agent < history.run().agentCount(); agent++) {
             List<Recorded<Sealed>> seals = history.log().listEvents(Sealed.class, agent);
-            Optional<String> problem = seals.isEmpty()
-                    ? Optional.of("it was never sealed")
-                    : findProblem(seals.getFirst(), deadlines.isEmpty());
+            if (seals.isEmpty()) {
+                violations.add(describeProblem(agent, "it was never sealed", seals));
+                continue;
+            }
+            Recorded<Sealed> seal = seals.getFirst();
+            boolean requiresHosts = deadlines.isEmpty();
+            // The hosts that the drain deadline has stopped run no closing workflow.
+            long idleEndNs = closing.findSubmission(agent)
+                    .filter(_ -> requiresHosts)
+                    .map(Recorded::timeNs)
+                    .orElse(seal.timeNs());
+            Window window = new WindowStalls(history, agent).findWindow(idleEndNs, seal.timeNs(), requiresHosts);
+            Optional<String> problem = findProblem(agent, window, requiresHosts);
             if (problem.isPresent()) {
-                violations.add(new Finding(
-                        Reason.QUIET_NOT_OBSERVED,
-                        null,
-                        "Agent %s has no quiet window: %s.".formatted(agent, problem.get()),
-                        seals.stream().map(Recorded::id).toList()));
-            } else if (deadlines.isEmpty()) {
-                closing.findViolation(seals.getFirst()).ifPresent(violations::add);
+                violations.add(describeProblem(agent, problem.get(), seals));
+            } else if (requiresHosts) {
+                closing.findViolation(seal, window).ifPresent(violations::add);
             }
         }
         return violations;
@@ -98,7 +101,8 @@ record QuietWindow(RunHistory history, Closing closing) {
         // A process that is down makes the others retry, so it is the cause.
         return findOutage(agent, overdue)
                 .or(() -> findUnreadyHost(agent, overdue))
-                .or(() -> findHostOnlyStall(agent, lastWindow))
+                .or(() -> new WindowStalls(history, agent)
+                        .findHostOnlyStall(lastWindow, Profile.Windows.computeRestartThreshold(getCanaryLapse())))
                 .map(cause -> new Delay(Reason.ENGINE_UNRESPONSIVE, wasSending ? cause + ", and " + sending : cause))
                 .or(() -> Optional.of(new Delay(Reason.NEVER_QUIET, sending)).filter(_ -> wasSending));
     }
@@ -111,56 +115,36 @@ record QuietWindow(RunHistory history, Closing closing) {
                 .map(_ -> "a service was down");
     }
 
-    private Optional<String> findProblem(Recorded<?> seal, boolean requiresHosts) {
-        int agent = seal.getAgent();
-        // The hosts that the drain deadline has stopped run no closing workflow.
-        long idleEndNs = closing.findSubmission(agent)
-                .filter(_ -> requiresHosts)
-                .map(Recorded::timeNs)
-                .orElse(seal.timeNs());
-        TimeRange window =
-                new TimeRange(idleEndNs - history.plan().getQuietWindow().toNanos(), seal.timeNs());
-        long lastRequestNs = history.streams().getLastRequestNs(agent);
-        if (lastRequestNs > window.minNs()) {
-            return Optional.of("it had a request only " + Messages.formatDuration(seal.timeNs() - lastRequestNs)
-                    + " before the seal");
-        }
-        return findActiveFault(agent, window)
-                .or(() -> findCanaryLapse(agent, window))
+    private static Finding describeProblem(int agent, String problem, List<Recorded<Sealed>> seals) {
+        return new Finding(
+                Reason.QUIET_NOT_OBSERVED,
+                null,
+                "Agent %s has no quiet window: %s.".formatted(agent, problem),
+                seals.stream().map(Recorded::id).toList());
+    }
+
+    private Optional<String> findProblem(int agent, Window window, boolean requiresHosts) {
+        TimeRange period = window.period();
+        // A request that failed in a stall is sent again within the horizon after it.
+        long latestStallEndNs = period.maxNs()
+                - history.run().manifest().timings().redeliveryHorizon().toNanos();
+        Optional<String> stall = window.stalls().stream()
+                .filter(candidate -> !period.isBounded() || candidate.period().maxNs() > latestStallEndNs)
+                .map(WindowStalls.Stall::description)
+                .findFirst();
+        return stall.or(() -> findRequest(agent, period))
+                .or(() -> findActiveFault(agent, period))
                 .or(() -> requiresHosts
-                        ? findUnreadyHost(agent, window)
-                                .or(() -> findUnreadyService(agent, window))
-                                .or(() -> findHungHost(agent, window, getCanaryLapse()))
+                        ? findUnreadyHost(agent, period).or(() -> findUnreadyService(agent, period))
                         : Optional.empty());
     }
 
-    /** A stall of the agent makes every host look silent. */
-    private Optional<String> findHostOnlyStall(int agent, TimeRange lastWindow) {
-        List<TimeRange> labStalls = history.log().listEvents(AgentStalled.class, agent).stream()
-                .map(stall -> new TimeRange(stall.timeNs() - stall.event().durationNs(), stall.timeNs()))
-                .toList();
-        return lastWindow.subtractRanges(labStalls).stream()
-                .flatMap(period ->
-                        findHungHost(agent, period, Profile.Windows.computeRestartThreshold(getCanaryLapse())).stream())
-                .findFirst();
-    }
-
-    /** A hung host sends no duplicate, so its silence proves nothing. The harness's own jump of the clocks can hang one. */
-    private Optional<String> findHungHost(int agent, TimeRange period, Duration threshold) {
-        if (history.log().listEvents(ExperimentStarted.class).stream()
-                .anyMatch(start -> start.event().experiment().hasClockJump())) {
-            return Optional.empty();
-        }
-        return history.log().listEvents(HostStalled.class, agent).stream()
-                .filter(stall -> period.intersectRange(new TimeRange(
-                                        stall.timeNs() - stall.event().durationNs(), stall.timeNs()))
-                                .getLengthNs()
-                        > threshold.toNanos())
-                .findFirst()
-                .map(stall -> "host %s sent nothing for %s"
-                        .formatted(
-                                stall.event().sender().host(),
-                                Messages.formatDuration(stall.event().durationNs())));
+    private Optional<String> findRequest(int agent, TimeRange window) {
+        long lastRequestNs = history.streams().getLastRequestNs(agent);
+        return lastRequestNs > window.minNs()
+                ? Optional.of("it had a request only " + Messages.formatDuration(window.maxNs() - lastRequestNs)
+                        + " before the seal")
+                : Optional.empty();
     }
 
     private Duration getCanaryLapse() {
@@ -176,17 +160,6 @@ record QuietWindow(RunHistory history, Closing closing) {
                 .filter(fault -> log.getFaultEndNs(fault) > window.minNs())
                 .findFirst()
                 .map(fault -> "fault " + fault.id() + " was active");
-    }
-
-    private Optional<String> findCanaryLapse(int agent, TimeRange window) {
-        long lapseNs = getCanaryLapse().toNanos();
-        List<TimeRange> canaries = history.log().listEvents(CanaryPlanted.class, agent).stream()
-                .map(canary -> new TimeRange(canary.timeNs(), canary.timeNs()))
-                .toList();
-        return window.subtractRanges(canaries).stream()
-                .filter(gap -> gap.getLengthNs() > lapseNs)
-                .findFirst()
-                .map(gap -> "no canary passed for " + Messages.formatDuration(gap.getLengthNs()));
     }
 
     private Optional<String> findUnreadyService(int agent, TimeRange window) {

@@ -61,7 +61,7 @@ record CellSelection(List<JudgedCell> counted, List<JudgedCell> discarded) {
 
     JudgedCells.Discarded describeDiscarded() {
         return new JudgedCells.Discarded(
-                discarded.size(),
+                discarded.stream().map(cell -> cell.getCell().getCell()).toList(),
                 Stream.concat(discarded.stream(), counted.stream())
                         .flatMap(cell -> cell.getUndecidedFindings().stream())
                         .toList(),

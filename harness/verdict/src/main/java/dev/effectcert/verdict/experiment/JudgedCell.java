@@ -114,14 +114,19 @@ public final class JudgedCell {
 
     /** Returns whether the cell had a full quiet window, and nothing but the engine can have caused its findings. */
     public boolean givesCoverage() {
-        if (isLost() || findStop().isPresent()) {
-            return false;
-        }
+        return !isLost() && findDisturbance().isEmpty();
+    }
+
+    /** Returns why the cell gives no coverage even if it has sealed. */
+    public Optional<Finding> findDisturbance() {
         boolean hasLongStall = checker.hasLongStall();
-        return findings.stream()
-                .noneMatch(ranked -> ranked.retention() != Retention.COUNTED
-                        && (ResultTable.isDisturbance(ranked.finding().reason(), hasLongStall)
-                                || isResendDelayedByLab(ranked)));
+        return findStop()
+                .or(() -> findings.stream()
+                        .filter(ranked -> ranked.retention() != Retention.COUNTED
+                                && (ResultTable.isDisturbance(ranked.finding().reason(), hasLongStall)
+                                        || isResendDelayedByLab(ranked)))
+                        .map(RankedFinding::finding)
+                        .findFirst());
     }
 
     private static boolean isResendDelayedByLab(RankedFinding ranked) {

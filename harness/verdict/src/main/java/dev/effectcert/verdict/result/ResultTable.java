@@ -153,10 +153,14 @@ public final class ResultTable {
         harnessStall = harnessStall.or(() -> other.harnessStall);
     }
 
-    /** Returns whether the harness may have caused a finding so far, which another attempt at the task would then lack. */
-    public boolean isDisturbed() {
+    /** Returns a finding that the harness may have caused and another attempt at the task would lack, or the stall behind it. */
+    public Optional<Finding> findDisturbance() {
         return Stream.concat(abandonment.stream(), rows.values().stream().flatMap(row -> row.listFindings().stream()))
-                .anyMatch(finding -> isDisturbance(finding.reason(), harnessStall.isPresent()));
+                .filter(finding -> isDisturbance(finding.reason(), harnessStall.isPresent()))
+                .findFirst()
+                .map(finding -> harnessStall
+                        .filter(_ -> dependsOnStalls(finding.reason()))
+                        .orElse(finding));
     }
 
     /** Returns whether {@code reason} shows that the harness fell short, or may show only that. */

@@ -1,10 +1,12 @@
 package dev.effectcert.verdict.task;
 
 import dev.effectcert.evidence.EvidenceSource;
+import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.WorkIds;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.RunEvent.ProgramStarted;
+import dev.effectcert.evidence.event.RunEvent.TaskAborted;
 import dev.effectcert.plan.HostGroup;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.Coverage;
@@ -45,6 +47,9 @@ public final class JudgedTask {
     private static final Set<Reason> GAPS =
             Set.of(Reason.RECORDS_MISSING, Reason.CANARY_MISMATCH, Reason.FAULT_LOG_MISMATCH);
 
+    private static final String UNSEALED_CAUSE =
+            "Its records end without a seal, because an agent ended or was cut off, or the coordinator gave the task up.";
+
     enum State {
         SEALED,
         /** Sealed, but the harness may have caused a finding of the main deployment. */
@@ -60,6 +65,8 @@ public final class JudgedTask {
     private final @Nullable CheckerSuite main;
 
     private final State state;
+    private final int number;
+    private final boolean isAborted;
     private final CellTraits cellTraits;
     private final boolean hasEngineFailed;
     private final Coverage.Controls controls;
@@ -92,6 +99,10 @@ public final class JudgedTask {
         results.runCheck(Requirement.SINGLE_EFFECT, _ -> judgeCells(task, history));
         main = hasMain ? suite : null;
         state = deriveState(history);
+        number = Optional.ofNullable(task.getRun().task())
+                .map(RunDescription.Task::number)
+                .orElse(0);
+        isAborted = !history.log().listEvents(TaskAborted.class).isEmpty();
         hasEngineFailed = state != State.DISTURBED && EngineFailures.hasEndedTask(history);
         controls = suite.countControls();
         labStalls = LabStallCounter.countStalls(history);
@@ -126,7 +137,9 @@ public final class JudgedTask {
         if (isUnclosed || evidence.hasReason(Reason.HARNESS_FAILED)) {
             return State.LOST;
         }
-        return main != null && listLastingFindings(State.SEALED).isEmpty() && results.isDisturbed()
+        return main != null
+                        && listLastingFindings(State.SEALED).isEmpty()
+                        && results.findDisturbance().isPresent()
                 ? State.DISTURBED
                 : State.SEALED;
     }
@@ -149,6 +162,33 @@ public final class JudgedTask {
         return cells.stream().anyMatch(CellItems::hasFailedToStart)
                 ? ItemResult.PROCESS_FAILED
                 : cellItems.getOrDefault(id, ItemResult.INCONCLUSIVE);
+    }
+
+    /** Returns why this task gives no coverage, so that its work must run again. */
+    public Optional<String> findDiscardCause() {
+        return switch (state) {
+            case LOST -> findLossCause().or(() -> Optional.of(isAborted ? "The run was aborted." : UNSEALED_CAUSE));
+            case DAMAGED -> Optional.of("A record that was stored may be missing.");
+            case DISTURBED -> results.findDisturbance().map(Finding::message);
+            case SEALED ->
+                cells.stream()
+                        .flatMap(cell -> cell.findDisturbance().stream())
+                        .findFirst()
+                        .map(Finding::message);
+        };
+    }
+
+    /** Returns what an agent recorded as the cause of this task's loss. */
+    Optional<String> findLossCause() {
+        return results.getRow(Requirement.EVIDENCE_COMPLETE).listFindings().stream()
+                .filter(finding -> state == State.LOST && finding.reason() == Reason.HARNESS_FAILED)
+                .findFirst()
+                .map(Finding::message);
+    }
+
+    Coverage.DiscardedTask describeDiscard() {
+        return new Coverage.DiscardedTask(
+                number, main != null, findDiscardCause().orElse("Another task has replaced it."));
     }
 
     /** Returns what the cell of this task shows, or what a main task was judged with. */

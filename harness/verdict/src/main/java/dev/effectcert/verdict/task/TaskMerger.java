@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -273,28 +274,31 @@ public final class TaskMerger {
     }
 
     private Coverage.Tasks describeTasks() {
-        List<JudgedTask> discardedTasks = tasks.stream()
-                .filter(task -> task.getState() == State.LOST || (task.getMain() != null && !task.equals(mainTask)))
-                .toList();
-        // The discarded cells already include the others.
-        long tasksWithoutCell = discardedTasks.stream()
-                .filter(task -> task.getCells().isEmpty())
-                .count();
         JudgedCells.Discarded discardedCells = cells.discarded();
+        Set<Integer> cellNumbers = Set.copyOf(discardedCells.cellNumbers());
+        List<JudgedTask> discardedTasks = tasks.stream()
+                .filter(task -> task.getCells().isEmpty()
+                        ? task.getState() == State.LOST || (task.getMain() != null && !task.equals(mainTask))
+                        : task.getCells().stream()
+                                .anyMatch(cell ->
+                                        cellNumbers.contains(cell.getCell().getCell())))
+                .toList();
         return new Coverage.Tasks(
                 tasks.size(),
-                (int) tasksWithoutCell + discardedCells.cellCount(),
+                discardedTasks.size(),
                 listUndecidedFindings(),
                 Finding.numberFindings("P", discardedCells.processFailures().stream()),
-                findFirstLossCause().orElse(null));
-    }
-
-    private Optional<String> findFirstLossCause() {
-        return tasks.stream()
-                .filter(task -> task.getState() == State.LOST)
-                .flatMap(task -> task.getResults().getRow(Requirement.EVIDENCE_COMPLETE).listFindings().stream())
-                .filter(finding -> finding.reason() == Reason.HARNESS_FAILED)
-                .findFirst()
-                .map(Finding::message);
+                tasks.stream()
+                        .flatMap(task -> task.findLossCause().stream())
+                        .findFirst()
+                        .orElse(null),
+                discardedTasks.isEmpty()
+                        ? null
+                        : discardedTasks.stream()
+                                // A main task costs the most time.
+                                .sorted(Comparator.comparing(task -> task.getMain() == null))
+                                .limit(Coverage.Tasks.MAX_LISTED_COUNT)
+                                .map(JudgedTask::describeDiscard)
+                                .toList());
     }
 }
