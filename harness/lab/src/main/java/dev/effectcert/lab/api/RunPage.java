@@ -8,6 +8,6 @@ import org.jspecify.annotations.Nullable;
  * Runs, newest first.
  *
  * @param nextBefore the {@link RunQuery#before} of the next page; null on the last page
- * @param failedBuildDigests the builds of {@code runs} that failed in any run that the caller reaches
+ * @param failedBuildDigests the builds of {@code runs} whose outcome is {@code fail} for the caller
  */
 public record RunPage(List<RunStatus> runs, @Nullable String nextBefore, Set<String> failedBuildDigests) {}

@@ -94,10 +94,17 @@ public final class TeamRuns {
                 .collect(Collectors.toSet());
     }
 
-    /** A violation is a fact about the build, whoever submitted it. A team learns it only of a build that it has submitted too. */
     private Set<String> listFailedDigests() {
-        return store.listRuns()
-                .filter(TeamRuns::hasFailed)
+        return listFailedDigests(store.listRuns(), team);
+    }
+
+    /**
+     * A violation is a fact about the build, whoever submitted it. A team learns it only of a build that it has submitted too.
+     * A run with a previous build can fail for a defect of that one, so it counts only for those who can see it.
+     */
+    static Set<String> listFailedDigests(Stream<RunRecord> runs, String team) {
+        return runs.filter(TeamRuns::hasFailed)
+                .filter(run -> run.spec().previousArchiveDigest() == null || LabConfig.canAccess(team, run.getTeam()))
                 .map(TeamRuns::getBuildDigest)
                 .collect(Collectors.toSet());
     }

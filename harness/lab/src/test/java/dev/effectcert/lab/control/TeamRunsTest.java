@@ -9,6 +9,7 @@ import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.RegistryFixture;
 import dev.effectcert.lab.queue.RunArchives;
 import dev.effectcert.lab.queue.RunRecord;
+import dev.effectcert.lab.queue.RunSpec;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.verdict.Outcome;
 import dev.effectcert.verdict.Verdict;
@@ -16,7 +17,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TeamRunsTest {
     private static final RunRecord CERTIFYING_PASS = createRun(Outcome.PASS, true, null);
@@ -55,13 +59,21 @@ class TeamRunsTest {
                 .returns(false, BuildSummary::certified);
     }
 
-    @Test
-    void shouldNotCertifyBuildThatFailedForAnotherTeam() {
-        Set<String> failedDigests = Set.of(CERTIFYING_PASS.spec().submission().buildDigest());
+    @ParameterizedTest
+    @CsvSource({"blue, , FAIL", "blue, previous, PASS", "red, previous, FAIL"})
+    void shouldCountTheFailureOfAnotherTeamUnlessItsRunHadAPreviousBuild(
+            String team, String previousArchiveDigest, Outcome expected) {
+        ObjectNode spec = Json.MAPPER.valueToTree(RegistryFixture.createSpec("failed", team, "", ""));
+        RunRecord running = RunRecord.createQueued(Json.MAPPER.convertValue(
+                        spec.put("previousArchiveDigest", previousArchiveDigest), RunSpec.class))
+                .withAllocation(CERTIFYING_PASS.allocation());
+
+        Set<String> failedDigests = TeamRuns.listFailedDigests(
+                Stream.of(CERTIFYING_PASS, finishRun(running, Outcome.FAIL, true, null)), "red");
 
         assertThat(TeamRuns.summarizeBuild(List.of(CERTIFYING_PASS), failedDigests))
-                .returns(Outcome.FAIL, BuildSummary::outcome)
-                .returns(false, BuildSummary::certified);
+                .returns(expected, BuildSummary::outcome)
+                .returns(expected == Outcome.PASS, BuildSummary::certified);
     }
 
     @Test
