@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xml.sax.InputSource;
@@ -104,19 +105,38 @@ class CompatibilityTest {
         assertThat(RunVerifier.verifyDirectory(output, null).problems()).isEmpty();
     }
 
-    @Test
-    void shouldListAnyOtherViolationOfAnInterruptedRunAsUndecided() throws IOException {
-        Bundle evidence = RunOutput.openEvidence(extractFixture(FIXTURE_DIRECTORY.resolve("0.5.0-fail.tar.gz")));
-        byte[] judged = new String(Judge.judgeEvidence(evidence).encodeJson(), StandardCharsets.UTF_8)
-                .replace("repeated-effect", "unjustified-repeat")
-                .getBytes(StandardCharsets.UTF_8);
+    @ParameterizedTest
+    @EnumSource(names = {"UNSTABLE_LOGICAL_ID", "SHARED_LOGICAL_ID", "SHARED_DELIVERY_ID"})
+    void shouldFailAnInterruptedRunForAnyViolationThatNoRecordCouldExcuse(Reason reason) throws IOException {
+        assertThat(createUpgradedVerdict(reason).outcome()).isEqualTo(Outcome.FAIL);
+    }
 
-        Verdict verdict = UpgradedVerdict.createVerdict(evidence, () -> Verdict.decodeJson(judged));
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "UNJUSTIFIED_REPEAT",
+                "UNDETERMINED_REPEAT",
+                "UNDETERMINED_LOSS",
+                "REPEAT_DURING_LAB_NOISE",
+                "UNDECLARED_SETTING",
+                "HARNESS_STALLED"
+            })
+    void shouldListAnyOtherViolationOfAnInterruptedRunAsUndecided(Reason reason) throws IOException {
+        Verdict verdict = createUpgradedVerdict(reason);
 
         assertThat(verdict.outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
         assertThat(verdict.coverage().tasks().undecidedFindings().getFirst())
                 .returns("U1", Finding::id)
-                .returns(Reason.UNJUSTIFIED_REPEAT, Finding::reason);
+                .returns(reason, Finding::reason);
+    }
+
+    /** Takes the duplicates of a run of 0.5.0 for findings of {@code reason}. */
+    private Verdict createUpgradedVerdict(Reason reason) throws IOException {
+        Bundle evidence = RunOutput.openEvidence(extractFixture(FIXTURE_DIRECTORY.resolve("0.5.0-fail.tar.gz")));
+        byte[] judged = new String(Judge.judgeEvidence(evidence).encodeJson(), StandardCharsets.UTF_8)
+                .replace("repeated-effect", Json.MAPPER.valueToTree(reason).asText())
+                .getBytes(StandardCharsets.UTF_8);
+        return UpgradedVerdict.createVerdict(evidence, () -> Verdict.decodeJson(judged));
     }
 
     @ParameterizedTest

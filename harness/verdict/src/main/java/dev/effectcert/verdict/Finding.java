@@ -40,6 +40,15 @@ public record Finding(
         this(null, reason, null, null, null, step, message, records);
     }
 
+    /** Returns whether this is a repeat, a late resend or a missing effect that the records neither excuse nor prove to be a violation. */
+    public boolean leavesStepUndecided() {
+        return switch (reason) {
+            case REPEAT_DURING_LAB_NOISE, UNDETERMINED_REPEAT, UNDECLARED_SETTING, UNDETERMINED_LOSS -> true;
+            case HARNESS_STALLED -> step != null;
+            default -> false;
+        };
+    }
+
     public Finding withId(@Nullable String newId) {
         return new Finding(newId, reason, task, cell, experiment, step, message, records);
     }

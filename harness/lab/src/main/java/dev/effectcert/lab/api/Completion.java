@@ -5,11 +5,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Outcome;
-import dev.effectcert.verdict.Reason;
 import dev.effectcert.verdict.Verdict;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +42,6 @@ public record Completion(
     private static final int MAX_WARNINGS = 32;
 
     private static final int MAX_UNDECIDED_FINDINGS = 5;
-    private static final Set<Reason> UNDECIDED_REASONS =
-            Set.of(Reason.REPEAT_DURING_LAB_NOISE, Reason.UNDETERMINED_REPEAT, Reason.UNDETERMINED_LOSS);
     private static final String OTHER_VERDICT_WARNING =
             "After a restore from older disks, this run has another verdict too: ";
 
@@ -131,7 +127,7 @@ public record Completion(
                                 .flatMap(tasks -> tasks.undecidedFindings().stream()),
                         verdict.requirements().stream()
                                 .flatMap(row -> row.findings().stream())
-                                .filter(finding -> UNDECIDED_REASONS.contains(finding.reason())))
+                                .filter(Finding::leavesStepUndecided))
                 .toList();
         Stream<String> listed = findings.stream()
                 .limit(MAX_UNDECIDED_FINDINGS)

@@ -12,12 +12,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CompletionTest {
     @ParameterizedTest
-    @CsvSource({"repeat-during-lab-noise, 1", "undetermined-repeat, 1", "undetermined-loss, 1", "plan-incomplete, 0"})
-    void shouldKeepOnlyFindingsThatLeaveAStepUndecided(String reason, int expectedCount) throws IOException {
+    @CsvSource({
+        "repeat-during-lab-noise, 3, 1",
+        "undetermined-repeat, 3, 1",
+        "undetermined-loss, 3, 1",
+        "undeclared-setting, 3, 1",
+        "harness-stalled, 3, 1",
+        "harness-stalled, null, 0",
+        "plan-incomplete, 3, 0"
+    })
+    void shouldKeepOnlyFindingsThatLeaveAStepUndecided(String reason, String step, int expectedCount)
+            throws IOException {
         Verdict verdict = Json.MAPPER.readValue("""
                 {"runId": "a", "summary": "", "coverage": {},
-                 "requirements": [{"findings": [{"id": "F1", "reason": "%s", "message": "Step 3", "records": []}]}]}
-                """.formatted(reason), Verdict.class);
+                 "requirements": [{"findings": [{"id": "F1", "reason": "%s", "step": %s, "message": "Step 3", "records": []}]}]}
+                """.formatted(reason, step), Verdict.class);
 
         assertThat(Completion.summarizeVerdict(verdict, null, null, List.of()).undecidedFindings())
                 .isEqualTo(Collections.nCopies(expectedCount, "Run a, finding F1: Step 3"));
