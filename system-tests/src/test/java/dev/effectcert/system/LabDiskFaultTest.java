@@ -2,6 +2,7 @@ package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.security.auth.module.UnixSystem;
 import dev.effectcert.lab.api.RunStatus;
 import dev.effectcert.verdict.Outcome;
 import java.io.IOException;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 class LabDiskFaultTest {
     private static final String FILL_DISK =
             "fallocate --length $(df --output=avail -B1 $0 | tail -1) $0/filler || cat /dev/zero >$0/filler; test -s $0/filler";
+
+    // A user namespace would take CAP_SYS_NICE from the agent, and the agents of other tests would starve it.
+    private static final boolean IS_ROOT = new UnixSystem().getUid() == 0;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -67,7 +71,7 @@ class LabDiskFaultTest {
                     name,
                     List.of(
                             "unshare",
-                            "--map-root-user",
+                            IS_ROOT ? "--mount" : "--map-root-user",
                             "--mount",
                             "sh",
                             "-c",
@@ -84,7 +88,7 @@ class LabDiskFaultTest {
                 List.of(
                         "nsenter",
                         target,
-                        "--user",
+                        IS_ROOT ? "--mount" : "--user",
                         "--mount",
                         "--wd",
                         "--preserve-credentials",
