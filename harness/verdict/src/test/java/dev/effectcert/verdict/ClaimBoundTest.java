@@ -222,6 +222,17 @@ class ClaimBoundTest {
         script.assertRepeat(expected);
     }
 
+    /** A notification that answers no request of the host can have gone to every host. It is dated from the earlier traffic. */
+    @Test
+    void shouldNotTakeABroadcastForAGrantToAHostThatHadBeenPausedForAWholeLease() {
+        StepScript script = submitWorkflow(scriptStep(), -5)
+                .injectFault(PAUSE, A, -2900, 280)
+                .sendNeighbor(-1, B, 0)
+                .sendEffect(B, "second", 260)
+                .sendEffect(A, "first", 285);
+        nameWorkflow(script, A, 10, 3010).assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
     private static StepScript submitWorkflow(StepScript script, long timeMs) {
         PlannedWorkflow workflow = script.history.plan.getWorkflowOfStep(script.step);
         script.history.removeEvents(WorkflowSubmitted.class, event -> event.workflow() == workflow.index());

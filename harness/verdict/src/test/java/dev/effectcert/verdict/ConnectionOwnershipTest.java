@@ -44,11 +44,15 @@ class ConnectionOwnershipTest {
 
     /** A single store keeps a session through any silence, but the other members replace one that they cannot reach. */
     @ParameterizedTest
-    @CsvSource({"1, REPEAT_DURING_LAB_NOISE", "2, EXPLAINED_REPEAT"})
-    void shouldLetAFreezeOfTheAgentEndASessionOnlyAmongSeveralMembers(int replicaCount, Reason expected) {
+    @CsvSource({"1, false, REPEAT_DURING_LAB_NOISE", "1, true, REPEAT_DURING_LAB_NOISE", "2, false, EXPLAINED_REPEAT"})
+    void shouldLetAFreezeOfTheAgentEndASessionOnlyAmongReplicas(int replicaCount, boolean hasCache, Reason expected) {
         History history = History.create(changeManifest(fields -> {
             fields.put("ownership", "connection");
             fields.withObject("/services/0").put("replicas", replicaCount);
+            if (hasCache) {
+                fields.withArray("services")
+                        .add(fields.withObject("/services/0").deepCopy().put("name", "cache"));
+            }
         }));
         history.removeEvents(
                 ClockMarker.class,

@@ -308,6 +308,43 @@ class MemberFaultTest {
         script.assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"CRASH, 2000", "CRASH, 50000", "PAUSE, 50000"})
+    void shouldLeaveDoubtIfThePushingMemberContactedTheLockMemberOnlyAfterItsFault(Fault.Kind kind, long contactMs) {
+        script = scriptStep("connection", "server", 2);
+        pushStep(2500);
+        script.addEvent(-5000, new MemberContacted(FOLLOWER, NodeId.ofMember("locks", 1)))
+                .addEvent(contactMs, new MemberContacted(FOLLOWER, LOCKS));
+        injectFault(kind, LOCKS);
+        script.assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @Test
+    void shouldLeaveDoubtIfTheClientOfTheLockMemberServedTheWorkflowOnlyAfterItsFault() {
+        pushStep("connection", 2500);
+        script.addEvent(-5000, new MemberContacted(PRIMARY, LOCKS));
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY, 50_000);
+        injectFault(Fault.Kind.CRASH, LOCKS);
+        script.assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    /** No record tells a lock service from a metrics sink. */
+    @Test
+    void knownIssueCrashOfAnyServiceThatAPushingServerContactedPermitsARepeat() {
+        pushStep("lease", 2500);
+        script.addEvent(-5000, new MemberContacted(FOLLOWER, LOCKS));
+        injectFault(Fault.Kind.CRASH, LOCKS);
+        script.assertRepeat(Reason.AVOIDABLE_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, UNDECLARED_SETTING", "3, EXPLAINED_REPEAT"})
+    void shouldLetThePauseOfAMemberEndASessionOnlyAmongReplicas(int storeMemberCount, Reason expected) {
+        script = scriptStep("connection", null, storeMemberCount, 1);
+        injectFault(Fault.Kind.PAUSE, PRIMARY);
+        repeatStep().assertRepeat(expected);
+    }
+
     @Test
     void shouldLeaveDoubtAfterThePauseOfAMemberIfTheCallsShowNoId() {
         pushStep("connection", 2500);
@@ -373,11 +410,16 @@ class MemberFaultTest {
     }
 
     private static StepScript scriptStep(String ownership, String assignment, int lockMemberCount) {
+        return scriptStep(ownership, assignment, 3, lockMemberCount);
+    }
+
+    private static StepScript scriptStep(
+            String ownership, String assignment, int storeMemberCount, int lockMemberCount) {
         ObjectNode fields =
                 Json.MAPPER.valueToTree(Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT));
         ObjectNode store = (ObjectNode) fields.at("/services/0");
         fields.withArray("services").add(store.deepCopy().put("name", "locks").put("replicas", lockMemberCount));
-        store.put("replicas", 3);
+        store.put("replicas", storeMemberCount);
         fields.put("ownership", ownership).put("assignment", assignment);
         return History.createWithMemberFaults(Json.MAPPER.convertValue(fields, Manifest.class))
                 .scriptLoadStep(3);

@@ -73,7 +73,7 @@ public record Fact(
         /** One framed request, which is normally answered at once, waited for all of {@code takeoverTimeout}. */
         SLOW_STORE(Category.UNREACHABLE, PROVEN, "a request that a service left unanswered for %s"),
         REJECTION_HOLD(Category.UNREACHABLE, PROVEN, "requests that the harness answered with errors for %s"),
-        /** Until the crash of the services. One that waits for its syncs serves no renewal meanwhile. */
+        /** Until the crash of the services. It touches only an executor that had to wait for them. */
         SYNC_HOLD(Category.UNREACHABLE, PROVEN, "syncs of the services that the harness held for %s"),
         /** The agent recorded nothing for a whole lease. Every link passes through it. */
         AGENT_FREEZE(Category.UNREACHABLE, PROVEN, "a freeze of the lab's agent of %s"),
@@ -85,6 +85,11 @@ public record Fact(
         /** It hit a member that can have pushed the step unseen, or that can lead the lock service of a pushing server. */
         UNSEEN_MEMBER_FAULT(
                 Category.UNREACHABLE, POSSIBLE, "a fault of %s in a member that is not known to have served it"),
+        /** The executor waited for no request meanwhile. A renewal that expects no reply can still have been blocked. */
+        UNNOTICED_SYNC_HOLD(
+                Category.UNREACHABLE,
+                POSSIBLE,
+                "syncs that the harness held for %s, and for which no request is known to have waited"),
         SLOW_CLAIM(Category.UNREACHABLE, POSSIBLE, "a claim that took %s"),
         /**
          * It can be the host's sign of life, or the mere acknowledgement of a grant. It begins with the request, and
@@ -173,6 +178,11 @@ public record Fact(
 
         public boolean delaysStore() {
             return category == Category.UNREACHABLE || category == Category.OUTAGE;
+        }
+
+        /** Returns whether this kind is the failure of one attempt, and begins with that attempt. */
+        public boolean concernsOneAttempt() {
+            return this == REFUSED_ATTEMPT || this == CLOSED_ATTEMPT || this == LATE_ACK;
         }
 
         public boolean hitsMembers() {

@@ -13,6 +13,7 @@ import java.util.List;
  * @param namedNs the first message from about {@code earliestNs} on that named the workflow, and so can have been the
  *     claim; the execution's start if its links show no ids
  * @param arrivalNs when a message that named the workflow first reached the proxy from {@code earliestNs} on, or infinity
+ * @param isArrivalGrant whether that message was a call of a pushing server, or came during a long poll
  * @param submissionNs when the workflow was first submitted, or minus infinity
  * @param workflowLeaseNs if no other host sent the previous step, when the executor can first have had the workflow or, in
  *     a proof, when its links first carried the workflow's id; otherwise infinity
@@ -30,6 +31,7 @@ record Claim(
         long dueBoundNs,
         long namedNs,
         long arrivalNs,
+        boolean isArrivalGrant,
         long submissionNs,
         long workflowLeaseNs,
         long dependencyNs,

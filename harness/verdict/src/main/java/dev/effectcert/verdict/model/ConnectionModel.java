@@ -10,8 +10,9 @@ import java.util.stream.Stream;
  *
  * @param sessionNs for how long an owner is unreachable before that connection is ended, or infinity
  * @param holdNs the unit of the staged holds, which stands in for an undeclared {@code sessionNs} in a doubt
+ * @param membersEndSessions whether the hold of a member can end a session by itself
  */
-record ConnectionModel(long sessionNs, long holdNs, boolean hasSeveralMembers) implements OwnershipModel {
+record ConnectionModel(long sessionNs, long holdNs, boolean membersEndSessions) implements OwnershipModel {
     @Override
     public Stream<Loss> streamExpiries(Handover handover) {
         // The other members replace one that is held, and the sessions on it, whatever timeout a host's session has.
@@ -19,14 +20,13 @@ record ConnectionModel(long sessionNs, long holdNs, boolean hasSeveralMembers) i
                 new ExpiryRule(Rule.SESSION_EXPIRY, sessionNs).streamLosses(handover),
                 new ExpiryRule(Rule.SESSION_EXPIRY, holdNs)
                         .streamLosses(handover)
-                        .filter(loss -> holdsMembers(loss.cause())));
+                        .filter(loss -> membersEndSessions && holdsMembers(loss.cause())));
     }
 
     /** The links between the members pass through their agent too, so its freeze isolates each of them. */
-    private boolean holdsMembers(Fact hold) {
+    private static boolean holdsMembers(Fact hold) {
         return hold.kind().hitsMembers()
-                || (hasSeveralMembers
-                        && hold.kind() == Fact.Kind.AGENT_FREEZE
+                || (hold.kind() == Fact.Kind.AGENT_FREEZE
                         && hold.records().getFirst().agent() == RunDescription.SERVICE_AGENT);
     }
 

@@ -63,12 +63,16 @@ record ExpiryRule(Rule rule, long timeoutNs) {
         return hold.kind().cutsOffHost() && hold.getStartNs() < owner.claim().dueBoundNs();
     }
 
-    /** A paused host sends nothing, so a message that names the workflow is a reply or a push. The end of a pause is recorded late. */
+    /**
+     * A paused host sends nothing, so a message that names the workflow is the reply to its poll, a server's call, or a notification.
+     * The last can have gone to every host, and proves no grant. The end of a pause is recorded late.
+     */
     private boolean wasGrantedUnderExpiredLease(Handover handover, Fact hold) {
         long arrivalNs = handover.owner().claim().arrivalNs();
         long pausedUntilNs = hold.getEndNs()
                 - Tolerances.getPauseMarginNs(handover.timeouts().stallNs());
         return hold.kind() == Kind.PAUSE
+                && (!handover.needsProof() || handover.owner().claim().isArrivalGrant())
                 && hold.getStartNs() + timeoutNs <= arrivalNs
                 && arrivalNs < handover.claimNs() + timeoutNs
                 && arrivalNs <= handover.deadlineNs()

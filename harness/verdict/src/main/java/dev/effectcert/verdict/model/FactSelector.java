@@ -63,6 +63,8 @@ final class FactSelector {
                 memberFilter
                         .selectFault(fact, executor, agent, activity)
                         .ifPresent(fault -> addFact(fault, agent, window, selected));
+            } else if (fact.kind() == Kind.SYNC_HOLD) {
+                addFact(classifySyncHold(fact, executor, agent), agent, window, selected);
             } else if (fact.sender() == null || executor.equals(fact.sender())) {
                 addFact(
                         classifyReset(classifyReplyHold(fact, startNs, attempts), executor, activity),
@@ -137,6 +139,16 @@ final class FactSelector {
         return connections.hasReconnected(executor, reset, activity.startNs())
                 ? reset.withKind(Kind.SURVIVED_RESET)
                 : reset;
+    }
+
+    /** A store that syncs in the background goes on serving. The wait of a pushing server need not be on record. */
+    private Fact classifySyncHold(Fact hold, Sender executor, int agent) {
+        List<Fact> waits = new ArrayList<>();
+        history.linkFacts().forEachOfSender(executor, convertFact(hold, agent).period(), waits::add);
+        return history.run().manifest().hasServerAssignment()
+                        || waits.stream().anyMatch(wait -> wait.kind() == Kind.SERVICE_DELAY)
+                ? hold
+                : hold.withKind(Kind.UNNOTICED_SYNC_HOLD);
     }
 
     /** A reply from an execution that is under way acknowledges no grant: it answers a probe, or reports the result. */

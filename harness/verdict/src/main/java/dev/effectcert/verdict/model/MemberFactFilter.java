@@ -55,7 +55,7 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
         if (!members.hasServedHost(member, getWorkflow(), executor.host(), lastOnHostNs)) {
             return hasUnseenCaller(executor)
                     ? Optional.of(effective.withKind(Kind.UNSEEN_MEMBER_FAULT))
-                    : selectCoordinationFault(effective, member, executor);
+                    : selectCoordinationFault(effective, member, executor, agent, lastNs);
         }
         return isReplaceable(member, fault, executor, lastOnHostNs)
                         && usesSibling(member, executor, agent, activity, periodOnHost.minNs())
@@ -159,7 +159,8 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
     }
 
     /** A pushing server can keep its leadership in a service that sees no workflow, and lose it with no record on a host's link. */
-    private Optional<Fact> selectCoordinationFault(Fact fault, NodeId member, Sender executor) {
+    private Optional<Fact> selectCoordinationFault(
+            Fact fault, NodeId member, Sender executor, int agent, long lastContactNs) {
         ServingMembers members = history.streams().getServingMembers();
         boolean pushesSteps = history.run().manifest().hasServerAssignment()
                 || (premises.hasServerAssignment()
@@ -167,16 +168,30 @@ record MemberFactFilter(RunHistory history, StepRecords step, Premises premises)
         if (!pushesSteps || members.isInServingService(member)) {
             return Optional.empty();
         }
-        List<NodeId> usedMembers = history.log().listEvents(MemberContacted.class).stream()
-                .map(Recorded::event)
-                .filter(contact -> Objects.equals(contact.member().service(), member.service()))
+        List<Recorded<MemberContacted>> contacts = history.log().listEvents(MemberContacted.class).stream()
+                .filter(contact -> Objects.equals(contact.event().member().service(), member.service()))
                 .filter(contact ->
-                        members.hasServedHost(contact.client(), getWorkflow(), executor.host(), TimeRange.INFINITY_NS)
-                                || members.hasServedService(contact.client(), getWorkflow(), TimeRange.INFINITY_NS))
-                .map(MemberContacted::member)
+                        hasServed(contact.event().client(), executor, TimeRange.INFINITY_NS, TimeRange.INFINITY_NS))
                 .toList();
-        return Optional.of(usedMembers.contains(member) ? fault : fault.withKind(Kind.UNSEEN_MEMBER_FAULT))
-                .filter(_ -> !usedMembers.isEmpty());
+        // A server that has lost its leadership can go on pushing until the fault ends.
+        long lastPushNs = Math.max(lastContactNs, fault.getEndNs());
+        boolean wasInUse = contacts.stream()
+                .anyMatch(contact -> contact.event().member().equals(member)
+                        && contact.timeNs() <= lastContactNs
+                        && hasServed(
+                                contact.event().client(),
+                                executor,
+                                lastPushNs,
+                                convertLatestNs(lastPushNs, fault.agent(), agent)));
+        return Optional.of(wasInUse ? fault : fault.withKind(Kind.UNSEEN_MEMBER_FAULT))
+                .filter(_ -> !contacts.isEmpty());
+    }
+
+    /** Returns whether {@code member} had served the workflow for another service by {@code servicesNs}, or for {@code executor} by {@code hostNs}. */
+    private boolean hasServed(NodeId member, Sender executor, long servicesNs, long hostNs) {
+        ServingMembers members = history.streams().getServingMembers();
+        return members.hasServedService(member, getWorkflow(), servicesNs)
+                || members.hasServedHost(member, getWorkflow(), executor.host(), hostNs);
     }
 
     /** A fault excuses no step that the host claims once another member serves the workflow for it. */

@@ -71,12 +71,17 @@ record Ownership(Sender executor, int agent, Claim claim, Activity activity, Dea
         long durationNs = timeouts.getSettlementNs();
         return IntStream.range(1, timesNs.size())
                 .filter(index -> timesNs.get(index) - timesNs.get(index - 1) >= durationNs)
-                .filter(index -> streamDisturbances()
-                        .noneMatch(cause -> cause.period()
-                                .overlapsRange(new TimeRange(timesNs.get(index - 1), timesNs.get(index - 1))
-                                        .addMargin(timeouts.stallNs()))))
+                .filter(index -> !mayLackAck(timesNs.get(index - 1), timeouts))
                 .mapToLong(index -> findHealthyPeriodEndNs(timesNs.get(index - 1), timesNs.get(index), durationNs))
                 .reduce(findHealthyPeriodEndNs(durationNs), Math::min);
+    }
+
+    /** The failure of an earlier attempt says nothing about the ack of its retry. */
+    private boolean mayLackAck(long attemptNs, EngineTimeouts timeouts) {
+        TimeRange exchange = new TimeRange(attemptNs, attemptNs).addMargin(timeouts.stallNs());
+        return streamDisturbances()
+                .filter(cause -> !(cause.kind().concernsOneAttempt() && cause.getStartNs() < attemptNs))
+                .anyMatch(cause -> cause.period().overlapsRange(exchange));
     }
 
     /** Returns when the step was settled. A dependent step alone proves nothing, since the body may have enqueued it. */

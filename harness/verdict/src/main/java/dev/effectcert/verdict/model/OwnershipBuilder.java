@@ -113,6 +113,10 @@ final class OwnershipBuilder {
         long workflowLeaseNs = premises.needsProof()
                 ? history.claimBounds().findArrivalNs(workflow, executor)
                 : Math.max(namedNs, submissionNs);
+        long arrivalNs = history.claimBounds()
+                .streamArrivalsNs(workflow, executor)
+                .filter(timeNs -> earliestNs <= timeNs)
+                .reduce(TimeRange.INFINITY_NS, Math::min);
         Claim claim = new Claim(
                 earliestNs,
                 dueNs,
@@ -120,10 +124,8 @@ final class OwnershipBuilder {
                 namesWorkflows && namedNs <= startNs
                         ? claimOrder.findClaimMessageNs(executor, earliestNs, startNs)
                         : startNs,
-                history.claimBounds()
-                        .streamArrivalsNs(workflow, executor)
-                        .filter(timeNs -> earliestNs <= timeNs)
-                        .reduce(TimeRange.INFINITY_NS, Math::min),
+                arrivalNs,
+                history.run().manifest().hasServerAssignment() || hasOpenPoll(longPolls, arrivalNs),
                 submissionNs,
                 hasSentEveryDependency(executor) ? workflowLeaseNs : TimeRange.INFINITY_NS,
                 dependencyNs <= startNs ? dependencyNs : -TimeRange.INFINITY_NS,
@@ -132,6 +134,12 @@ final class OwnershipBuilder {
                 PollReplies.fromHistory(history, step, executor, namesWorkflows),
                 Math.max(dueNs - wait.findMaxLeadNs(), premises.needsProof() ? submissionNs : -TimeRange.INFINITY_NS));
         return new Ownership(executor, agent, claim, activity, createDeadlines(lifetime, agent), facts);
+    }
+
+    private boolean hasOpenPoll(List<Fact> polls, long timeNs) {
+        return polls.stream()
+                .anyMatch(poll -> poll.kind() == Kind.LONG_POLL
+                        && poll.period().addMargin(timeouts.getRecordDelayNs()).containsTime(timeNs));
     }
 
     private Activity createActivity(Sender executor, int agent, Recorded<?> start, List<Recorded<Attempt>> attempts) {

@@ -57,11 +57,17 @@ public record Premises(
                 certainty,
                 timeouts,
                 manifest.hasConnectionOwnership()
-                        ? new ConnectionModel(sessionNs, timeouts.takeoverNs(), manifest.hasSeveralMembers())
+                        ? new ConnectionModel(sessionNs, timeouts.takeoverNs(), canMembersEndSessions(manifest))
                         : new LeaseModel(timeouts.takeoverNs()),
                 Boolean.TRUE.equals(manifest.claimsAhead()) || assumedSettings.contains(Setting.CLAIMS_AHEAD),
                 assumedSettings.contains(Setting.CLOCK_SKEW_TOLERANCE),
                 manifest.hasServerAssignment() || assumedSettings.contains(Setting.SERVER_ASSIGNMENT));
+    }
+
+    /** A held member needs a replica that replaces it, or a pushing server that loses its leadership. A cache beside a store is neither. */
+    private static boolean canMembersEndSessions(Manifest manifest) {
+        return manifest.services().stream().anyMatch(service -> service.countMembers() > 1)
+                || (manifest.hasServerAssignment() && manifest.hasSeveralMembers());
     }
 
     public Premises withoutClaimsAhead() {
