@@ -1,6 +1,7 @@
 package dev.effectcert.experiment.action;
 
 import dev.effectcert.experiment.interpreter.state.BackgroundWorkflows;
+import java.time.Duration;
 import java.util.stream.IntStream;
 
 /** Adds workflows that wait at their gates until one finds no worker, so that later ones wait in a queue or a buffer. */
@@ -10,6 +11,9 @@ final class OccupyWorkers implements Action {
 
     private final ActionContext context;
     private final boolean freesRivals;
+
+    /** How many gates were held when steps first waited for half of {@code stepTimeout}, or 0 before that. */
+    private int workerCount;
 
     /** With {@code freesRivals} only one host then stays occupied, so that the others can claim a lease that it lets expire. */
     OccupyWorkers(ActionContext context, boolean freesRivals) {
@@ -29,6 +33,16 @@ final class OccupyWorkers implements Action {
     private Status addWorkflows() {
         BackgroundWorkflows background = context.background();
         int hostCount = context.cell().getHostCount();
+        Duration stepTimeout = context.times().getTimings().stepTimeout();
+        if (stepTimeout != null && workerCount == 0 && background.isSaturated(stepTimeout.dividedBy(2))) {
+            workerCount = background.countHeldGates();
+        }
+        if (stepTimeout != null && workerCount > 0 && background.countHeldGates() > workerCount) {
+            // stepTimeout frees the workers, so only a backlog keeps them occupied until the release.
+            long turnCount = Math.ceilDiv(context.times().getHoldTimeout().toNanos(), stepTimeout.toNanos());
+            submitWorkflows(workerCount * turnCount);
+            return Status.APPLIED;
+        }
         if (background.hasQueuedSteps()) {
             return background.isSaturated(context.times().getExpiryTime()) ? Status.APPLIED : Status.PENDING;
         }
@@ -36,9 +50,16 @@ final class OccupyWorkers implements Action {
             // The workers did not run out, but each host must still renew that many leases.
             return Status.APPLIED;
         }
-        IntStream.range(0, BATCH_SIZE_PER_HOST * hostCount)
-                .forEach(index -> background.submitWorkflow(index % hostCount));
+        submitWorkflows(BATCH_SIZE_PER_HOST * (long) hostCount);
         return Status.PENDING;
+    }
+
+    private void submitWorkflows(long count) {
+        BackgroundWorkflows background = context.background();
+        int hostCount = context.cell().getHostCount();
+        IntStream.range(0, MAX_WORKFLOWS_PER_HOST * hostCount - background.getWorkflowCount())
+                .limit(count)
+                .forEach(index -> background.submitWorkflow(index % hostCount));
     }
 
     /** {@code takeoverTimeout} is only a lower bound, and a lease that expired in the burst after the release would prove nothing. */
