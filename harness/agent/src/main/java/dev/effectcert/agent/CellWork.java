@@ -70,15 +70,17 @@ final class CellWork implements TaskWork {
         abandonCause.ifPresent(cause -> cell.recordEvent(new PhaseAbandoned(Phase.HEALING, cause)));
         return new WorkReport(
                 report.needsRetry() || cell.isStopped(),
-                usage.retireIfSurplus() || !cell.isReusable() || abandonCause.isPresent(),
+                usage.retireIfSurplus() || job.needsDedicatedCell() || !cell.isReusable() || abandonCause.isPresent(),
                 WorkItems.fromBatches(report.followUps()),
                 abandonCause.isPresent());
     }
 
     @Override
-    public void finishWork() {
-        runner.finishJobs(usage::runInSlot);
+    public List<WorkItem> finishWork() {
+        // A stopped cell seals at once, and the judge then finds what is missing.
+        List<WorkItem> followUps = cell.isStopped() ? List.of() : WorkItems.fromBatches(runner.finishJobs());
         Waits.awaitResult(canaries);
+        return followUps;
     }
 
     @Override

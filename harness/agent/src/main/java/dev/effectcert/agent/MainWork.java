@@ -87,9 +87,6 @@ final class MainWork implements TaskWork {
     }
 
     @Override
-    public void finishWork() {}
-
-    @Override
     public void runClosingWorkflows() {
         runner.runClosingWorkflows();
     }

@@ -135,7 +135,10 @@ final class TaskSession implements AutoCloseable {
 
     void startQuietWindow() {
         queueStep(() -> {
-            work.finishWork();
+            List<WorkItem> followUps = work.finishWork();
+            if (!followUps.isEmpty()) {
+                reports.add(new WorkReport(/* needsRetry= */ false, /* endsTask= */ true, followUps));
+            }
             // The gateway measures quiet from this record.
             context.recordEvent(new PhaseStarted(Phase.QUIET));
             monitor.startDrainDeadline();

@@ -11,8 +11,10 @@ interface TaskWork extends AutoCloseable {
     /** Blocks. */
     WorkReport runItem(WorkItem item);
 
-    /** Blocks until nothing remains to be done before the quiet window. */
-    void finishWork();
+    /** Blocks until nothing remains to be done before the quiet window. Returns the items that other tasks must run instead. */
+    default List<WorkItem> finishWork() {
+        return List.of();
+    }
 
     /** Blocks until the closing workflows have completed, or have had the time for it. */
     void runClosingWorkflows();

@@ -57,8 +57,10 @@ final class RunDocuments {
     private final ChunkedList<WorkItem> items = new ChunkedList<>(WorkItem.class);
     private final ChunkedList<StreamSeal> seals = new ChunkedList<>(StreamSeal.class);
 
-    // Each of these lists is set once, so its range is too.
+    /** The follow-ups of an attempt only grow, so an equal size means an equal list. */
     private final Map<AttemptKey, ChunkedList.Range> followUpRanges = new HashMap<>();
+
+    // Each of these lists is set once, so its range is too.
     private final Map<Integer, ChunkedList.Range> sealRanges = new HashMap<>();
     private ChunkedList.@Nullable Range initialItems;
 
@@ -80,8 +82,7 @@ final class RunDocuments {
                     report == null ? null : report.withoutFollowUps(),
                     report == null || report.followUps().isEmpty()
                             ? null
-                            : followUpRanges.computeIfAbsent(
-                                    new AttemptKey(number, attempts.size()), _ -> items.addRange(report.followUps())),
+                            : encodeFollowUps(new AttemptKey(number, attempts.size()), report.followUps()),
                     attempt.result()));
         }
         ChunkedList.Range sealRange =
@@ -96,6 +97,14 @@ final class RunDocuments {
                         attempts,
                         sealRange,
                         task.failure())));
+    }
+
+    private ChunkedList.Range encodeFollowUps(AttemptKey key, List<WorkItem> followUps) {
+        return followUpRanges.compute(
+                key,
+                (_, range) -> range != null && range.end() - range.start() == followUps.size()
+                        ? range
+                        : items.addRange(followUps));
     }
 
     /** Must precede the writes of the records that have been encoded, and be stored in order. */

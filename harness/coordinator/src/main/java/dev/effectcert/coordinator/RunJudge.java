@@ -1,8 +1,5 @@
 package dev.effectcert.coordinator;
 
-import dev.effectcert.agent.api.task.WorkItem;
-import dev.effectcert.agent.api.task.WorkItems;
-import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.coordinator.task.WorkResult;
 import dev.effectcert.evidence.RunDescription;
@@ -12,7 +9,6 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.Finding;
-import dev.effectcert.verdict.ItemResult;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.task.JudgedTask;
@@ -25,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,11 +127,7 @@ public final class RunJudge implements AutoCloseable {
             // No other task can make up for this one, so judgeRun tries it again.
             return Collections.nCopies(fencedTask.attempts().size(), WorkResult.BLOCKED);
         }
-        List<WorkResult> results = fencedTask.attempts().stream()
-                .map(attempt -> attempt.item().isBatch()
-                        ? evaluateBatch(judged, attempt)
-                        : convertResult(judged.evaluateItem(attempt.item().id()), attempt.report()))
-                .toList();
+        List<WorkResult> results = AttemptResults.evaluateAttempts(fencedTask, judged::evaluateItem);
         if (!evidence.getRun().hasMainDeployment()) {
             getExporter(fencedTask).setCellTraits(judged.getCellTraits());
         }
@@ -300,33 +291,5 @@ public final class RunJudge implements AutoCloseable {
             LOG.warn("Judging {} failed", task.getRun().runId(), e);
             return null;
         }
-    }
-
-    /** The jobs that the report has passed on to other items need no result here, but their findings and failures count. */
-    private static WorkResult evaluateBatch(JudgedTask judged, TaskRecord.Attempt attempt) {
-        List<WorkItem> ownItems = WorkItems.splitBatch(attempt.item(), attempt.report());
-        List<ItemResult> results = WorkItems.splitBatch(attempt.item(), null).stream()
-                .map(item -> {
-                    ItemResult result = judged.evaluateItem(item.id());
-                    boolean isOpen = result == ItemResult.MISSED || result == ItemResult.INCONCLUSIVE;
-                    return isOpen && !ownItems.contains(item) ? ItemResult.SETTLED : result;
-                })
-                .toList();
-        return results.stream()
-                .filter(result -> result != ItemResult.SETTLED)
-                .min(Comparator.naturalOrder())
-                .map(result -> convertResult(result, /* report= */ null))
-                .orElse(WorkResult.PASSED);
-    }
-
-    private static WorkResult convertResult(ItemResult result, @Nullable WorkReport report) {
-        return switch (result) {
-            case VIOLATED -> WorkResult.VIOLATED;
-            case BLOCKED -> WorkResult.BLOCKED;
-            case PROCESS_FAILED -> WorkResult.PROCESS_FAILED;
-            case SETTLED -> WorkResult.PASSED;
-            case MISSED -> report == null || report.needsRetry() ? WorkResult.INCONCLUSIVE : WorkResult.PASSED;
-            case INCONCLUSIVE -> WorkResult.INCONCLUSIVE;
-        };
     }
 }

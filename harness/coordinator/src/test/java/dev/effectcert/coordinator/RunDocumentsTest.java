@@ -29,6 +29,41 @@ class RunDocumentsTest {
     private final SortedMap<String, String> registry = new TreeMap<>();
 
     @Test
+    void shouldStoreFollowUpsThatAreAddedToAStoredReport() {
+        List<WorkItem> items = createItems("item", 3);
+        RunDocuments first = new RunDocuments();
+        storeDocument(
+                first,
+                first.encodeRun(new ScheduledRun(
+                        "run",
+                        "red",
+                        Instant.EPOCH,
+                        items,
+                        List.of(),
+                        ScheduledRun.LoadPolicy.EXCLUSIVE,
+                        Duration.ZERO)));
+        for (int count = 1; count <= 2; count++) {
+            WorkReport report = new WorkReport(false, false, items.subList(1, 1 + count));
+            storeDocument(
+                    first,
+                    first.encodeTask(new TaskRecord(
+                            new TaskId("run", 1),
+                            List.of(),
+                            TaskRecord.State.DRAINING,
+                            List.of(new TaskRecord.Attempt(items.getFirst(), report, null)),
+                            List.of())));
+        }
+
+        RunDocuments successor = new RunDocuments();
+        List<TaskRecord> loaded = new ArrayList<>();
+        registry.forEach(
+                (name, value) -> successor.loadDocument(new RunDocuments.Write(name, value), _ -> {}, loaded::add));
+
+        assertThat(loaded.getFirst().attempts().getFirst().report())
+                .isEqualTo(new WorkReport(false, false, items.subList(1, 3)));
+    }
+
+    @Test
     void shouldKeepEveryDocumentOfAHugeRunWithinTheLimitAndLoadItAgain() {
         ScheduledRun run = new ScheduledRun(
                 "run",

@@ -15,6 +15,11 @@ public final class WorkIds {
         return experiment.computeId();
     }
 
+    /** Its result counts only the attempts whose hosts kept running. */
+    public static String forRestaging(Experiment experiment) {
+        return "restaging-" + experiment.computeId();
+    }
+
     /** The judge has no result for this id, but one for each of the {@code experiments}. */
     public static String forBatch(List<Experiment> experiments) {
         String digest = Sha256.digestBytes(Json.encode(experiments));

@@ -8,6 +8,8 @@ public enum ItemResult {
     PROCESS_FAILED,
     /** The item needs no further attempt. */
     SETTLED,
+    /** A restart has erased the attempts of a survived fault, so it needs a restaging. */
+    ERASED,
     /** The item was undisturbed, but missed its fault or gave no trace. Its deployment decides whether it gets another attempt. */
     MISSED,
     INCONCLUSIVE

@@ -7,21 +7,27 @@ import static dev.effectcert.verdict.TaskScript.startSingle;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.effectcert.evidence.EvidenceRecord;
+import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.WorkIds;
+import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.CellEvent.CellStopped;
 import dev.effectcert.evidence.event.CellEvent.InCell;
 import dev.effectcert.evidence.event.HostEvent.HostReady;
 import dev.effectcert.evidence.event.LinkEvent.MessageHoldStarted;
+import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.DrainDeadlinePassed;
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
+import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
 import dev.effectcert.evidence.event.RunEvent.Watermark;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.experiment.JudgedCell;
 import dev.effectcert.verdict.judge.Judge;
 import dev.effectcert.verdict.task.JudgedTask;
 import java.util.List;
@@ -156,8 +162,25 @@ class SealedCellTest {
                 .endExperiment();
 
         assertThat(run.evaluateSingle(1)).isEqualTo(expectedResult);
+        assertThat(judgeBeforeWindow(1).isDisturbedBeforeWindow()).isEqualTo(expectedResult == ItemResult.INCONCLUSIVE);
         assertThat(run.judgeRun().outcome()).isEqualTo(expectedAlone);
         assertThat(run.addPassingCell().judgeRun().outcome()).isEqualTo(expectedAfterRepetition);
+    }
+
+    @Test
+    void shouldNotTakeTheMissingWindowOfARunningCellForADisturbance() {
+        run.addPassingCell();
+
+        assertThat(judgeBeforeWindow(1).isDisturbedBeforeWindow()).isFalse();
+    }
+
+    private JudgedCell judgeBeforeWindow(int task) {
+        EvidenceSource source = run.listTasks().get(task);
+        List<EvidenceRecord> records = CellEvidence.readCells(source).getFirst().getRecords().stream()
+                .takeWhile(record -> !record.event().equals(new PhaseStarted(Phase.QUIET)))
+                .toList();
+        return JudgedCell.judgeRunningCell(
+                CellEvidence.createForRunningCell(source.getRun(), source.getPlan(), records));
     }
 
     @Test

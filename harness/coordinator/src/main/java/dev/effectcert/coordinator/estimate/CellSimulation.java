@@ -78,7 +78,7 @@ final class CellSimulation {
                 runRound(work, time);
             }
         }
-        // The scheduler drains a cell with much to restage early, so the cells end together.
+        // The restagings are spread over all cells, so those end together.
         double meanEndTime = cells.stream()
                 .mapToDouble(cell -> cell.freeTime() + cell.restagingSeconds())
                 .average()

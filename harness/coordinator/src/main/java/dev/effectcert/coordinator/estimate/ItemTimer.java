@@ -43,8 +43,6 @@ final class ItemTimer {
         int attemptCount;
         boolean isRunning;
         double itemStartTime;
-        double restagingSeconds;
-        double lastOpenTime;
 
         CellTimes(WorkItem lastItem) {
             this.lastItem = lastItem;
@@ -68,7 +66,6 @@ final class ItemTimer {
             boolean hasNewItem = cell.attempts().size() > times.attemptCount;
             if (times.isRunning && (hasNewItem || !cell.hasRunningItem())) {
                 addAttempt(cell.attempts().get(times.attemptCount - 1), now - times.itemStartTime);
-                times.restagingSeconds += durations.isRestaged(times.lastItem) ? now - times.itemStartTime : 0;
             }
             if (hasNewItem) {
                 times.attemptCount = cell.attempts().size();
@@ -77,9 +74,6 @@ final class ItemTimer {
                 lastStartTime = now;
             }
             times.isRunning = cell.hasRunningItem();
-            if (cell.state() == TaskRecord.State.WORKING) {
-                times.lastOpenTime = now;
-            }
         }
     }
 
@@ -110,15 +104,10 @@ final class ItemTimer {
                 OVERDUE_SHARE * elapsed);
     }
 
-    /** A cell begins to restage its survived faults when it is drained, and they take as long as they did before. */
-    double estimateRestOfRestaging(TaskRecord cell, double now) {
-        CellTimes times = getTimes(cell);
-        double runningSeconds = times.isRunning && durations.isRestaged(times.lastItem)
-                ? Math.max(
-                        now - times.itemStartTime,
-                        getDurationRatio(times.lastItem) * durations.estimateRound(times.lastItem))
-                : 0;
-        return Math.max(0, times.restagingSeconds + runningSeconds - (now - times.lastOpenTime));
+    /** The restagings of the cell's earlier items are queued items already. */
+    double estimateRestaging(TaskRecord cell) {
+        WorkItem item = getLastItem(cell);
+        return durations.isRestaged(item) ? getDurationRatio(item) * durations.estimateRound(item) : 0;
     }
 
     double getLastStartTime() {
@@ -135,9 +124,10 @@ final class ItemTimer {
         WorkReport report = attempt.report();
         double doneShare = report == null || report.needsRetry() ? 0 : 1;
         if (report != null && item.isBatch()) {
-            int passedCount = report.followUps().stream()
-                    .mapToInt(WorkItem::experimentCount)
-                    .sum();
+            long passedCount = report.followUps().stream()
+                    .flatMap(followUp -> followUp.listJobs().stream())
+                    .filter(item.listJobs()::contains)
+                    .count();
             doneShare *= 1 - (double) passedCount / item.experimentCount();
         }
         finishedTotals.merge(

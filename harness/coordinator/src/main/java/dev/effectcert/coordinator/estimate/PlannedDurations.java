@@ -71,7 +71,7 @@ final class PlannedDurations {
         return Math.max(1, Math.ceilDiv(item.experimentCount(), ROUND_SIZE));
     }
 
-    /** Returns whether the cell of {@code item} runs it again before its quiet window. */
+    /** Returns whether the next job of its cell will erase {@code item}, which must then run again. */
     boolean isRestaged(WorkItem item) {
         return planItem(item).isRestaged();
     }
@@ -94,6 +94,7 @@ final class PlannedDurations {
                     jobs.stream()
                             .anyMatch(job -> !job.traced()
                                     && !job.runsLast()
+                                    && !job.isRestaging()
                                     && SurvivedFaults.containsExperiment(job.experiment())
                                     && !SurvivedFaults.endsCell(job.experiment())),
                     item.priority());

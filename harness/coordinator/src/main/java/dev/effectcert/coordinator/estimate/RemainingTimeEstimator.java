@@ -146,10 +146,9 @@ public final class RemainingTimeEstimator {
         List<WorkItem> cellItems = state.queuedItems().stream()
                 .filter(item -> !item.needsMachines())
                 .toList();
-        double work = phase == Phase.LOAD
+        return phase == Phase.LOAD
                 ? model.estimateWork(simulation, cellItems, 0, 0, delivery + loadWaits)
                 : model.estimateWork(simulation, cellItems, timeUntilLoad, delivery, loadWaits);
-        return Math.max(work, estimateDrainedCells(cells, now));
     }
 
     private CellSimulation createSimulation(List<TaskRecord> cells, double freeTime, double now) {
@@ -160,19 +159,10 @@ public final class RemainingTimeEstimator {
                         ItemTimer.getLastItem(cell),
                         timer.estimateRestOfItem(cell, now),
                         freeTime,
-                        timer.estimateRestOfRestaging(cell, now));
+                        timer.estimateRestaging(cell));
             }
         }
         return simulation;
-    }
-
-    /** Returns the time until the cells without an item have restaged their survived faults. */
-    private double estimateDrainedCells(List<TaskRecord> cells, double now) {
-        return cells.stream()
-                .filter(cell -> cell.holdsLease() && !cell.hasRunningItem())
-                .mapToDouble(cell -> timer.estimateRestOfRestaging(cell, now))
-                .max()
-                .orElse(0);
     }
 
     /** A load that speeds up keeps its recent rate, and one that waits for a lease returns to its mean rate. */

@@ -108,7 +108,8 @@ final class MachineLoad {
                 .filter(cell -> cell.id().runId().equals(demand.run.runId())
                         && cell.getCellKind().equals(item.cellKind()))
                 .filter(cell -> cell.isReserved() ? demand.fitsReservedCell(item) : admitsItem(demand, item))
-                .max(Comparator.comparing(TaskRecord::isReserved));
+                .max(Comparator.comparing((TaskRecord cell) -> cell.hasRestaging() == item.keepsHosts())
+                        .thenComparing(TaskRecord::isReserved));
     }
 
     /** Returns whether a cell that is new or not reserved may take {@code item}. */

@@ -23,8 +23,6 @@ final class RunDemand {
     final Map<String, Integer> openCellCountsByKind = new HashMap<>();
     int idleCellCount;
     int reservedCellCount;
-    /** The items that the open cells will repeat before their quiet windows. */
-    int repetitionCount;
 
     boolean hasRunningItem;
 
@@ -67,13 +65,6 @@ final class RunDemand {
         return item.awaitsTraces() || reservedCellCount == openCellCountsByKind.getOrDefault(item.cellKind(), 0);
     }
 
-    /** Returns whether an ordinary cell with {@code itemCount} items of its own has more left to do than the mean one. */
-    boolean exceedsMeanShare(int itemCount) {
-        int cellCount = openCellCountsByKind.getOrDefault(Job.ORDINARY_CELL_KIND, 0);
-        return !hasPendingTrace
-                && itemCount * cellCount > repetitionCount + queuedCountsByKind.getOrDefault(Job.ORDINARY_CELL_KIND, 0);
-    }
-
     private void countQueuedItem(WorkItem item, int change) {
         queuedCountsByKind.merge(item.cellKind(), change, Integer::sum);
         restartingItemCount += item.isOrdinary() && !item.awaitsTraces() ? change : 0;
@@ -91,15 +82,19 @@ final class RunDemand {
         return !run.skipsWork() && (hasPendingTrace || queuedCountsByKind.getOrDefault(cellKind, 0) > 0);
     }
 
-    /** The first cell of a special kind needs no room, since the ordinary ones may have taken it all. */
+    /**
+     * The first cell of a special kind needs no room, since the ordinary ones may have taken it all. Nor does the first for a rerun,
+     * which would otherwise wait for the quiet windows of the other cells.
+     */
     boolean allowsNewCell(WorkItem item, boolean hasRoom) {
-        if (item.isOrdinary()) {
-            return hasRoom;
-        }
         int cellCount = openCellCountsByKind.getOrDefault(item.cellKind(), 0);
+        if (item.isOrdinary()) {
+            return hasRoom || (cellCount == 0 && item.hasJob(job -> job.rerun() != null));
+        }
         // The faults of members last long, and many end their cell.
         return cellCount == 0
                 || (hasRoom && item.cellKind().equals(CellKind.MEMBER_FAULTS.name()))
+                || (hasRoom && item.cellKind().equals(Job.DEDICATED_CELL_KIND))
                 || (hasRoom
                         && cellCount * computeItemsPerSpecialCell()
                                 < queuedCountsByKind.getOrDefault(item.cellKind(), 0));

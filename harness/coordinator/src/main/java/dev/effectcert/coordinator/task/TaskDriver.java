@@ -94,7 +94,7 @@ final class TaskDriver {
         }
         return switch (task.state()) {
             case WORKING -> collectReport(task);
-            case DRAINING -> isAborting ? advanceAbort(task) : advanceSeal(task, sequence);
+            case DRAINING -> isAborting ? advanceAbort(task) : advanceSeal(collectLastFollowUps(task), sequence);
             case SEALING -> areAllIn(task, TaskStatus.Stage.SEALED) ? task.withState(TaskRecord.State.FENCING) : task;
             case FENCING, FENCED, JUDGED -> throw new IllegalArgumentException(task.id() + " holds no lease");
         };
@@ -186,6 +186,15 @@ final class TaskDriver {
                 reports.stream().flatMap(report -> report.followUps().stream()).toList(),
                 reports.stream().anyMatch(WorkReport::abandonsCells));
         return task.withReport(merged).withState(merged.endsTask() ? TaskRecord.State.DRAINING : task.state());
+    }
+
+    /** A member reports these before its quiet window begins, so they are stored no later than the decision to seal. */
+    private TaskRecord collectLastFollowUps(TaskRecord task) {
+        return task.withFollowUps(statuses.values().stream()
+                .flatMap(
+                        status -> status.reports().stream().skip(task.attempts().size()))
+                .flatMap(report -> report.followUps().stream())
+                .toList());
     }
 
     private TaskRecord advanceSeal(TaskRecord task, long sequence) {

@@ -6,10 +6,10 @@ import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.evidence.StreamSeal;
-import dev.effectcert.experiment.scheduler.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,11 +72,9 @@ public record TaskRecord(
         return attempts.getLast().item().reservesCell();
     }
 
-    /** Counts the items that this cell must repeat before its quiet window, if it takes a further one. */
-    int countRepetitions() {
-        return (int) attempts.stream()
-                .filter(attempt -> attempt.item().hasJob(Job::isErasedByNextJob))
-                .count();
+    /** Returns whether any item but a further restaging would erase its last one. */
+    boolean hasRestaging() {
+        return attempts.getLast().item().keepsHosts();
     }
 
     String getCellKind() {
@@ -102,6 +100,21 @@ public record TaskRecord(
         List<Attempt> updated = new ArrayList<>(attempts);
         updated.add(new Attempt(updated.removeLast().item(), report, null));
         return new TaskRecord(id, members, hasServiceAgent, state, List.copyOf(updated), seals, failure);
+    }
+
+    /** Adds to its last report those of {@code followUps} that it lacks. Returns this record if there are none. */
+    TaskRecord withFollowUps(List<WorkItem> followUps) {
+        WorkReport report = attempts.getLast().report();
+        if (report == null || report.followUps().containsAll(followUps)) {
+            return this;
+        }
+        return withReport(new WorkReport(
+                report.needsRetry(),
+                report.endsTask(),
+                Stream.concat(report.followUps().stream(), followUps.stream())
+                        .distinct()
+                        .toList(),
+                report.abandonsCells()));
     }
 
     TaskRecord withSeals(List<StreamSeal> recovered) {

@@ -68,7 +68,6 @@ final class TaskScheduler {
     void scheduleItems() {
         List<ScheduledRun> runs = table.listActiveRuns();
         startMainWork(runs);
-        loads.values().forEach(this::drainCellsWithRepetitions);
         placeCellItems(runs.stream()
                 .filter(run -> startedRunIds.contains(run.runId())
                         || !table.getCoverage(run.runId()).awaitsMainWork())
@@ -140,7 +139,6 @@ final class TaskScheduler {
         if (load != null && isOpen) {
             addOpenCell(demand, load, cell.getCellKind());
             countReservation(demand, load, cell, 1);
-            demand.repetitionCount += cell.countRepetitions();
         } else if (load != null) {
             load.cellCount++;
             load.drainingCellCount++;
@@ -239,18 +237,6 @@ final class TaskScheduler {
         demand.recordPlacement(item);
         addWorkingCell(demand, load.machine.member());
         return true;
-    }
-
-    /** A cell repeats its erased faults in series. One that began them only once the queue is empty would end the run alone. */
-    private void drainCellsWithRepetitions(MachineLoad load) {
-        for (TaskRecord cell : List.copyOf(load.idleCells)) {
-            RunDemand demand = getDemand(cell.id().runId());
-            int repetitionCount = cell.countRepetitions();
-            if (repetitionCount > 0 && demand.exceedsMeanShare(repetitionCount)) {
-                demand.repetitionCount -= repetitionCount;
-                drainIdleCell(load, cell);
-            }
-        }
     }
 
     /** Makes room for the team of {@code run} on each full machine, up to an equal share. Every draining cell counts as its room. */

@@ -84,20 +84,17 @@ class RemainingTimeEstimatorTest {
     }
 
     @Test
-    void shouldExpectADrainedCellToRestageItsSurvivedFaultForAsLongAsItTook() {
+    void shouldExpectTheRestagingOfARunningSurvivedFault() {
         WorkItem item = initialItems.stream()
                 .filter(model.getDurations()::isRestaged)
                 .findFirst()
                 .orElseThrow();
-        Duration quiet = plan.getTotalQuiet();
         TaskRecord working = createCell(TaskRecord.State.WORKING, new TaskRecord.Attempt(item, null, null));
-        TaskRecord drained = createCell(TaskRecord.State.DRAINING, new TaskRecord.Attempt(item, REPORT, null));
-        estimateSeconds(new RunState(Phase.HEALING, 0, List.of(), List.of(working), null), 0);
-        estimateSeconds(new RunState(Phase.HEALING, 0, List.of(), List.of(working), null), 100);
 
-        long seconds = estimateSeconds(new RunState(Phase.QUIET, 0, List.of(), List.of(drained), quiet), 101);
+        long seconds = estimateSeconds(new RunState(Phase.HEALING, 0, List.of(), List.of(working), null), 0);
 
-        assertThat(seconds).isCloseTo(100 + quiet.toSeconds(), withinPercentage(5));
+        assertThat(seconds - plan.getTotalQuiet().toSeconds())
+                .isGreaterThanOrEqualTo((long) (2 * model.getDurations().estimateRound(item)));
     }
 
     private static TaskRecord createCell(TaskRecord.State state, TaskRecord.Attempt attempt) {

@@ -76,6 +76,24 @@ class BatchCoverageTest {
         assertThat(computeCoverage().outcome()).isEqualTo(Outcome.FAIL);
     }
 
+    @Test
+    void shouldCountARestagingAsOpenWorkAndACorrectionAsARetry() {
+        List<WorkItem> reruns = WorkItems.fromBatches(List.of(
+                List.of(JOBS.getFirst().createRerun(Job.Rerun.Kind.RESTAGING)),
+                List.of(JOBS.getLast().createRerun(Job.Rerun.Kind.CORRECTION))));
+        addSealedTask(BATCH, WorkResult.PASSED, reruns.getFirst(), reruns.getLast());
+
+        assertThat(computeCoverage().outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+        assertThat(ItemCounts.countItems(RUN, tasks).experiments())
+                .isEqualTo(new Progress.ExperimentCounts(0, 2, 4, 0, 1));
+
+        reruns.forEach(rerun -> addSealedTask(rerun, WorkResult.PASSED));
+
+        assertThat(computeCoverage().outcome()).isEqualTo(Outcome.PASS);
+        assertThat(ItemCounts.countItems(RUN, tasks).experiments())
+                .isEqualTo(new Progress.ExperimentCounts(0, 4, 4, 1, 3));
+    }
+
     private RunCoverage computeCoverage() {
         return RunCoverage.computeCoverage(RUN, tasks);
     }

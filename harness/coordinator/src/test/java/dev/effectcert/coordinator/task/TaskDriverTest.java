@@ -62,6 +62,28 @@ class TaskDriverTest {
     }
 
     @Test
+    void shouldStoreTheLastFollowUpsOfACellBeforeItsQuietWindowEnds() {
+        WorkItem first = new WorkItem("first", 0);
+        WorkItem rerun = new WorkItem("rerun", 0);
+        WorkReport report = new WorkReport(false, false, List.of(first));
+        TaskRecord cell = new TaskRecord(
+                ID,
+                List.of(new TaskMember("agent", 1)),
+                TaskRecord.State.DRAINING,
+                List.of(new TaskRecord.Attempt(new WorkItem("cell", 0), report, null)),
+                List.of());
+        List<WorkReport> reports = List.of(report.withoutFollowUps(), new WorkReport(false, true, List.of(rerun)));
+        driver.acceptStatus(0, new TaskStatus(ID, TaskStatus.Stage.ACTIVE, 0, 0, reports), 1, 0);
+
+        TaskRecord next = driver.advanceTask(cell, 2, 0, Duration.ofMinutes(1));
+
+        assertThat(next.attempts())
+                .singleElement()
+                .returns(new WorkReport(false, false, List.of(first, rerun)), TaskRecord.Attempt::report);
+        assertThat(driver.advanceTask(next, 3, 0, Duration.ofMinutes(1))).isEqualTo(next);
+    }
+
+    @Test
     void shouldNotStartARoundFromAReplyThatPrecedesTheLastAbort() {
         acceptStatus(0, 1, TaskStatus.Stage.QUIET, 5);
         acceptStatus(1, 1, TaskStatus.Stage.QUIET, 5);

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TaskSchedulerTest {
     private static final TaskMember AGENT = new TaskMember("agent", 1);
@@ -156,25 +157,59 @@ class TaskSchedulerTest {
                 .matches(cell -> cell.attempts().getLast().item().isTrace());
     }
 
+    @Test
+    void shouldSpreadRestagingsOverAllCellsAfterTheOtherItems() {
+        addRun(Stream.concat(streamRestagings(4), streamCrashes(8)));
+        for (int pass = 0; pass < 3; pass++) {
+            reportCellItems();
+            scheduleItems();
+        }
+
+        assertThat(table.listUnjudgedTasks())
+                .hasSize(4)
+                .allSatisfy(cell -> assertThat(cell.attempts())
+                        .map(attempt -> attempt.item().keepsHosts())
+                        .containsExactly(false, false, true));
+    }
+
+    @Test
+    void shouldGiveALateItemToACellWithoutARestaging() {
+        addRun(Stream.concat(streamRestagings(3), streamCrashes(1)));
+        scheduleItems();
+        WorkReport report = new WorkReport(false, false, List.of(new WorkItem("late", 0, CRASH)));
+        listRunningCells().forEach(cell -> table.putTask(cell.withReport(report)));
+        // The scheduler would otherwise prefer the task that it has stored first.
+        TaskRecord first = table.listUnjudgedTasks().getFirst();
+        table.putTask(first.withState(TaskRecord.State.JUDGED));
+        table.putTask(first);
+
+        scheduleItems();
+
+        assertThat(listRunningCells()).singleElement().matches(cell -> cell.id().equals(first.id()));
+    }
+
     @ParameterizedTest
-    @CsvSource({"4, 2, true", "4, 3, false", "1, 1, false"})
-    void shouldLetACellRepeatItsErasedFaultsWhileTheOthersTakeTheLastItems(
-            int cellCount, int queuedCount, boolean isDrained) {
-        capacity = new AgentCapacity(cellCount, cellCount);
+    @EnumSource(Job.Rerun.Kind.class)
+    void shouldStartACellForTheRerunOfADrainingCellOnAFullMachine(Job.Rerun.Kind kind) {
+        addRun(streamCrashes(4));
+        scheduleItems();
+        reportCellItems();
+        scheduleItems();
+        TaskRecord cell = table.listUnjudgedTasks().getFirst();
+        assertThat(cell.state()).isEqualTo(TaskRecord.State.DRAINING);
+
+        table.putTask(cell.withFollowUps(List.of(new WorkItem("rerun", 0, CRASH.createRerun(kind)))));
+        scheduleItems();
+
+        assertThat(countRunningCells("run")).isEqualTo(1);
+    }
+
+    private static Stream<WorkItem> streamRestagings(int count) {
         Experiment reset = CRASH.experiment()
                 .withInjections(
                         List.of(new Injection(Point.COMPLETION, ActionKind.RESET_CONNECTIONS, Release.AT_ONCE)));
-        addRun(Stream.concat(
-                Stream.of(new WorkItem("reset", 0, new Job(reset, false, true))),
-                streamCrashes(cellCount - 1 + queuedCount)));
-        scheduleItems();
-        reportCellItems();
-
-        scheduleItems();
-
-        assertThat(table.listUnjudgedTasks().getFirst().state() == TaskRecord.State.DRAINING)
-                .isEqualTo(isDrained);
-        assertThat(countRunningCells("run")).isEqualTo(queuedCount);
+        Job restaging = new Job(reset, false, true).createRerun(Job.Rerun.Kind.RESTAGING);
+        return IntStream.range(0, count).mapToObj(index -> new WorkItem("restaging-" + index, 0, restaging));
     }
 
     @Test

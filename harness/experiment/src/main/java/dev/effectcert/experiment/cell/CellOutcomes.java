@@ -4,13 +4,14 @@ import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.RecordId;
+import dev.effectcert.evidence.experiment.AttemptOutcome;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
-import dev.effectcert.evidence.experiment.HostSurvival;
-import dev.effectcert.experiment.scheduler.RetryRules.Outcome;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.experiment.AttemptRules;
+import dev.effectcert.verdict.experiment.CellItems;
+import dev.effectcert.verdict.experiment.JudgedCell;
 import dev.effectcert.verdict.experiment.WorkflowFindings;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ final class CellOutcomes {
     private final RunDescription run;
     private final Plan plan;
 
-    /** The rules scan the whole cell, so they see each attempt once. A later repeat is left to the judge. */
+    /** The rules scan the whole cell, so they see each attempt once, and again in {@link #judgeRecords}. */
     private final Map<AttemptKey, Status> statusesByRules = new HashMap<>();
 
     CellOutcomes(RunDescription run, Plan plan) {
@@ -35,7 +36,7 @@ final class CellOutcomes {
         this.plan = plan;
     }
 
-    List<Outcome> listOutcomes(List<EvidenceRecord> cellRecords) {
+    List<AttemptOutcome> listOutcomes(List<EvidenceRecord> cellRecords) {
         List<ExperimentAttempt> attempts = ExperimentAttempt.listAttempts(cellRecords, plan.getStallThreshold());
         List<ExperimentAttempt> unchecked = attempts.stream()
                 .filter(attempt -> needsRules(attempt) && !statusesByRules.containsKey(new AttemptKey(attempt)))
@@ -45,16 +46,22 @@ final class CellOutcomes {
             AttemptRules.applyRules(cell, unchecked)
                     .forEach(attempt -> statusesByRules.put(new AttemptKey(attempt), attempt.status()));
         }
-        HostSurvival survival = new HostSurvival(cellRecords);
-        return attempts.stream()
-                .map(attempt -> new Outcome(
-                        attempt.experiment(),
-                        needsRules(attempt)
-                                ? statusesByRules.getOrDefault(new AttemptKey(attempt), attempt.status())
-                                : attempt.status(),
-                        survival.isErased(attempt),
-                        attempt.isBatched()))
-                .toList();
+        return CellItems.listOutcomes(
+                attempts.stream().map(this::applyRuleStatus).toList(), cellRecords);
+    }
+
+    /** Applies the judge itself, which also sees a repeat that came after its attempt. Returns false if the cell gives no coverage. */
+    boolean judgeRecords(List<EvidenceRecord> cellRecords) {
+        JudgedCell cell = JudgedCell.judgeRunningCell(CellEvidence.createForRunningCell(run, plan, cellRecords));
+        cell.getAttempts().forEach(attempt -> statusesByRules.put(new AttemptKey(attempt), attempt.status()));
+        return !cell.isDisturbedBeforeWindow();
+    }
+
+    private ExperimentAttempt applyRuleStatus(ExperimentAttempt attempt) {
+        return needsRules(attempt)
+                ? attempt.withStatus(
+                        statusesByRules.getOrDefault(new AttemptKey(attempt), attempt.status()), attempt.cause())
+                : attempt;
     }
 
     /** Returns whether a wait for the store leaves a repeat of the last attempt undetermined. */

@@ -1,9 +1,9 @@
 package dev.effectcert.experiment.cell;
 
 import dev.effectcert.evidence.event.Event;
+import dev.effectcert.evidence.experiment.AttemptOutcome;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
-import dev.effectcert.experiment.scheduler.RetryRules;
 import dev.effectcert.plan.experiment.Experiment;
 import java.util.List;
 
@@ -12,29 +12,19 @@ interface ExperimentCell {
     /** Returns false if the cell did not start, in which case it has been stopped. */
     boolean startCell();
 
-    /** First restarts the hosts that may have stale connections. */
+    /** First restarts the hosts that may have stale connections, unless {@link Job#keepsHosts}. */
     JobResult runJob(Job job);
 
-    /** Runs an experiment on the hosts as they are, so that they keep what earlier faults left in their memory. */
-    JobResult restageJob(Job job);
-
-    /** Runs two or more {@code jobs} with shared faults, in one or more rounds. First restarts the hosts that may have stale connections. */
-    default void runBatch(List<Job> jobs) {
-        jobs.forEach(this::runJob);
-    }
-
-    /** Is to {@link #runBatch} what {@link #restageJob} is to {@link #runJob}. */
-    default void restageBatch(List<Job> jobs) {
-        jobs.forEach(this::restageJob);
-    }
+    /** Is like {@link #runJob}, but runs two or more {@code jobs} with shared faults, in one or more rounds. */
+    void runBatch(List<Job> jobs);
 
     /** Returns whether a further job may run. */
     boolean isReusable();
 
-    /** Returns whether {@link #restageJob} may run. It may after a failover, since it adds no coverage of the services. */
-    boolean canRestage();
+    List<AttemptOutcome> listOutcomes();
 
-    List<RetryRules.Outcome> listOutcomes();
+    /** Judges all records so far, which can change earlier outcomes. Returns false if the cell gives no coverage. */
+    boolean judgeRecords();
 
     /** Returns whether a wait for the store leaves a repeat of the last attempt undetermined. */
     boolean hasRepeatInDoubtByWait();

@@ -1,33 +1,24 @@
 package dev.effectcert.experiment.cell;
 
+import dev.effectcert.evidence.experiment.AttemptOutcome;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.RerunPlanner;
 import dev.effectcert.experiment.scheduler.RetryRules;
-import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives the jobs of one cell their attempts. Its methods block, and one thread calls them at a time. */
 public final class JobRunner {
     private final ExperimentCell cell;
     private final ExperimentPlanner planner;
     private final Duration stallThreshold;
-    /** The experiments that this cell has reported as finished. */
-    private final List<Job> finishedJobs = new ArrayList<>();
-
-    /** Each may be corrected once in a batch, and restaged once in one. After that it runs alone, under the limit of attempts. */
-    private final Set<Experiment> correctedExperiments = new HashSet<>();
-
-    private final Set<Experiment> restagedExperiments = new HashSet<>();
+    private final RerunPlanner reruns = new RerunPlanner();
 
     private long lastAttemptEndNs = System.nanoTime();
     private volatile boolean isSkipping;
@@ -36,7 +27,8 @@ public final class JobRunner {
      * How a job ended.
      *
      * @param needsRetry whether it must run again, possibly on another cell
-     * @param followUps the batches that follow from a trace, or that take over the jobs which have not landed in a batch
+     * @param followUps the batches that follow from a trace, that take over the jobs which have not landed in a batch, or that rerun
+     *     earlier jobs of the cell
      */
     public record JobReport(boolean needsRetry, List<List<Job>> followUps) {
         public static final JobReport RETRY = new JobReport(true, List.of());
@@ -55,26 +47,19 @@ public final class JobRunner {
     }
 
     public JobReport runJob(Job job) {
-        JobReport report = job.traced() ? traceExperiment(job) : runExperiment(job);
-        lastAttemptEndNs = System.nanoTime();
-        return report;
+        return runBatch(List.of(job));
     }
 
     /** Runs {@code batch} once, or its only job until that needs no further attempt. */
     public JobReport runBatch(List<Job> batch) {
-        if (batch.size() == 1) {
-            return runJob(batch.getFirst());
-        }
-        if (!canContinue()) {
-            return JobReport.RETRY;
-        }
-        cell.runBatch(batch);
+        Job first = batch.getFirst();
+        JobReport report =
+                batch.size() > 1 ? runRounds(batch) : first.traced() ? traceExperiment(first) : runExperiment(first);
         lastAttemptEndNs = System.nanoTime();
-        List<List<Job>> remainder = RetryRules.planRemainder(batch, cell.listOutcomes());
-        batch.stream()
-                .filter(job -> remainder.stream().noneMatch(part -> part.contains(job)))
-                .forEach(finishedJobs::add);
-        return new JobReport(false, remainder);
+        return new JobReport(
+                report.needsRetry(),
+                Stream.concat(report.followUps().stream(), reruns.planReruns(cell.listOutcomes()).stream())
+                        .toList());
     }
 
     /** May be called from any thread. The attempt in progress still ends. */
@@ -82,68 +67,29 @@ public final class JobRunner {
         isSkipping = true;
     }
 
-    /**
-     * Repeats the experiments that a late record of noise has discarded, and then, with no restart between them, the faults that a
-     * restart has erased. So all of them share this cell's quiet window.
-     *
-     * @param slot runs each attempt, once the machine has room for it
-     */
-    public void finishJobs(Consumer<Runnable> slot) {
-        while (canRestage()) {
-            // A stall that began in the last attempt is recorded only once it has passed the threshold.
-            Waits.sleepFor(stallThreshold.multipliedBy(2).minusNanos(System.nanoTime() - lastAttemptEndNs));
-            List<Runnable> attempts = planAttempts(cell.listOutcomes());
-            if (attempts.isEmpty()) {
-                return;
-            }
-            for (Runnable attempt : attempts) {
-                if (canRestage()) {
-                    slot.accept(attempt);
-                }
-            }
-            lastAttemptEndNs = System.nanoTime();
+    /** Follows the last job. Returns the batches that must still run elsewhere, so that they need not wait for this cell's quiet window. */
+    public List<List<Job>> finishJobs() {
+        if (isSkipping) {
+            return List.of();
         }
+        // A stall that began in the last attempt is recorded only once it has passed the threshold.
+        Waits.sleepFor(stallThreshold.multipliedBy(2).minusNanos(System.nanoTime() - lastAttemptEndNs));
+        return cell.judgeRecords() ? reruns.planReruns(cell.listOutcomes()) : reruns.planAllReruns(cell.listOutcomes());
     }
 
-    private List<Runnable> planAttempts(List<RetryRules.Outcome> outcomes) {
-        Map<Experiment, List<Status>> statuses = RetryRules.groupStatuses(outcomes);
-        List<Job> corrections = finishedJobs.stream()
-                .distinct()
-                .filter(_ -> cell.isReusable())
-                .filter(job -> statuses.containsKey(job.experiment())
-                        && RetryRules.needsAttempt(job, statuses.get(job.experiment())))
-                .toList();
-        if (!corrections.isEmpty()) {
-            return groupAttempts(corrections, correctedExperiments, cell::runJob, cell::runBatch);
+    private JobReport runRounds(List<Job> batch) {
+        if (!canContinue()) {
+            return JobReport.RETRY;
         }
-        Set<Experiment> requiredExperiments =
-                finishedJobs.stream().filter(Job::required).map(Job::experiment).collect(Collectors.toSet());
-        List<Job> restagings = RetryRules.listRestagings(outcomes, requiredExperiments).stream()
-                .map(experiment -> new Job(experiment, /* traced= */ false, /* required= */ true))
-                .toList();
-        return groupAttempts(restagings, restagedExperiments, cell::restageJob, cell::restageBatch);
-    }
-
-    /** Batches the {@code jobs} that are not among the {@code repeatedExperiments}, and adds them to those. */
-    private List<Runnable> groupAttempts(
-            List<Job> jobs,
-            Set<Experiment> repeatedExperiments,
-            Consumer<Job> jobRunner,
-            Consumer<List<Job>> batchRunner) {
-        List<Job> newJobs = new ArrayList<>();
-        List<List<Job>> batches = new ArrayList<>();
-        for (Job job : jobs) {
-            if (repeatedExperiments.add(job.experiment())) {
-                newJobs.add(job);
-            } else {
-                batches.add(List.of(job));
-            }
-        }
-        batches.addAll(planner.regroupJobs(newJobs));
-        return batches.stream()
-                .<Runnable>map(batch ->
-                        batch.size() == 1 ? () -> jobRunner.accept(batch.getFirst()) : () -> batchRunner.accept(batch))
-                .toList();
+        // The cell may have earlier attempts of these experiments, which a rerun must replace.
+        int earlierCount = cell.listOutcomes().size();
+        cell.runBatch(batch);
+        List<AttemptOutcome> outcomes = cell.listOutcomes();
+        List<List<Job>> remainder = RetryRules.planRemainder(batch, outcomes.subList(earlierCount, outcomes.size()));
+        batch.stream()
+                .filter(job -> remainder.stream().noneMatch(part -> part.contains(job)))
+                .forEach(reruns::addFinishedJob);
+        return new JobReport(false, remainder);
     }
 
     private JobReport traceExperiment(Job job) {
@@ -151,8 +97,10 @@ public final class JobRunner {
             if (!canContinue()) {
                 return JobReport.RETRY;
             }
+            reruns.addTracedFault(job.experiment());
             Trace trace = cell.runJob(job).trace();
             if (trace != null) {
+                reruns.addFinishedJob(job);
                 List<Job> followUps = planner.listFollowUps(trace);
                 recordPlan(followUps);
                 return new JobReport(false, planner.planFollowUpBatches(followUps));
@@ -168,22 +116,23 @@ public final class JobRunner {
             if (!canContinue()) {
                 return JobReport.RETRY;
             }
+            if (RetryRules.needsDedicatedCell(job, statuses)) {
+                return new JobReport(false, List.of(List.of(job.createRerun(Job.Rerun.Kind.DEDICATED_RESTAGING))));
+            }
             statuses.add(cell.runJob(job).status());
-            if (statuses.getLast().isDisturbed()) {
+            // The state of the hosts can be the cause of noise in a restaging, and the dedicated cell has new ones.
+            if (statuses.getLast().isDisturbed() && !(job.keepsHosts() && job.required())) {
                 return JobReport.RETRY;
             }
         }
-        finishedJobs.add(job);
+        reruns.addFinishedJob(job);
         // The doubt blocks the run in any case, but an attempt on a faster store may prove the violation.
-        return new JobReport(statuses.getLast() == Status.LANDED && cell.hasRepeatInDoubtByWait(), List.of());
+        return new JobReport(
+                statuses.getLast() == Status.LANDED && !job.isRestaging() && cell.hasRepeatInDoubtByWait(), List.of());
     }
 
     private boolean canContinue() {
         return !isSkipping && cell.isReusable();
-    }
-
-    private boolean canRestage() {
-        return !isSkipping && cell.canRestage();
     }
 
     private void recordPlan(List<Job> jobs) {

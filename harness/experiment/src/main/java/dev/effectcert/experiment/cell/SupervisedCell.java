@@ -5,6 +5,7 @@ import dev.effectcert.evidence.event.ExperimentEvent.ExperimentEnded;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.ExperimentEvent.TraceFailed;
 import dev.effectcert.evidence.event.PowerEvent.PowerLossUnavailable;
+import dev.effectcert.evidence.experiment.AttemptOutcome;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.interpreter.CellExplorer;
@@ -15,7 +16,6 @@ import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
-import dev.effectcert.experiment.scheduler.RetryRules;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.SurvivedFaults;
 import dev.effectcert.plan.experiment.Trace;
@@ -119,27 +119,8 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     @Override
-    public JobResult restageJob(Job job) {
-        resetExitCounts();
-        Status status = callInCell(Status.UNFINISHED, () -> {
-            explorer.runExperiment(job.experiment());
-            cleanCell();
-            return listOutcomes().getLast().status();
-        });
-        return new JobResult(status, null);
-    }
-
-    @Override
     public void runBatch(List<Job> jobs) {
-        runRounds(jobs, /* restartsHosts= */ true);
-    }
-
-    @Override
-    public void restageBatch(List<Job> jobs) {
-        runRounds(jobs, /* restartsHosts= */ false);
-    }
-
-    private void runRounds(List<Job> jobs, boolean restartsHosts) {
+        boolean restartsHosts = !jobs.getFirst().keepsHosts();
         var _ = callInCell(false, () -> {
             if (restartsHosts) {
                 restartStaleHosts(HostRenewal.NONE);
@@ -149,7 +130,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
             cleaner.finishWorkflows();
             Deadline deadline = Deadline.fromTimeout(MAX_BATCH_TIME);
             List<Experiment> round = rounds.pollRound();
-            while (!round.isEmpty() && !deadline.hasPassed() && (restartsHosts ? isReusable() : canRestage())) {
+            while (!round.isEmpty() && !deadline.hasPassed() && isReusable()) {
                 resetExitCounts();
                 if (restartsHosts) {
                     restartStaleHosts(HostRenewal.NONE);
@@ -181,8 +162,13 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     @Override
-    public List<RetryRules.Outcome> listOutcomes() {
+    public List<AttemptOutcome> listOutcomes() {
         return outcomes.listOutcomes(cell.listRecords());
+    }
+
+    @Override
+    public boolean judgeRecords() {
+        return outcomes.judgeRecords(cell.listRecords());
     }
 
     @Override
@@ -239,8 +225,12 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
         } else if (kind.canShiftClocks() && experiment.hasClockJump()) {
             runFinalExperiment(experiment);
         } else {
-            restartStaleHosts(
-                    job.required() ? HostRenewal.chooseAfterMisses(listMessageMisses(experiment)) : HostRenewal.NONE);
+            if (!job.keepsHosts()) {
+                restartStaleHosts(
+                        job.required()
+                                ? HostRenewal.chooseAfterMisses(listMessageMisses(experiment))
+                                : HostRenewal.NONE);
+            }
             cell.syncDisks();
             explorer.runExperiment(experiment);
             cleanCell();
@@ -279,12 +269,7 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
 
     @Override
     public boolean isReusable() {
-        return canRestage() && !isRetired;
-    }
-
-    @Override
-    public boolean canRestage() {
-        return isClean && !isStopped();
+        return isClean && !isStopped() && !isRetired;
     }
 
     /**

@@ -50,7 +50,7 @@ record BatchPlanner(long seed, int batchSize, Set<Experiment> scenarios) {
     }
 
     /** Leaves the {@code isolatedJobs} alone. */
-    List<List<Job>> groupJobs(List<Job> jobs, Set<Job> isolatedJobs) {
+    private List<List<Job>> groupJobs(List<Job> jobs, Set<Job> isolatedJobs) {
         List<List<Job>> batches = new ArrayList<>();
         Map<BatchKey, List<Job>> jobsByKey = new LinkedHashMap<>();
         for (Job job : jobs) {

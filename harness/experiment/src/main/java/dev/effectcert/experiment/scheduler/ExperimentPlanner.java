@@ -112,11 +112,6 @@ public final class ExperimentPlanner {
                         .toList());
     }
 
-    /** Divides {@code jobs}, which have run before, into as few batches as possible. */
-    public List<List<Job>> regroupJobs(List<Job> jobs) {
-        return createBatchPlanner().groupJobs(jobs, Set.of());
-    }
-
     /** Adds the follow-ups that every trace will have, which use the processors meanwhile. Those that share a fault await their siblings. */
     private List<Job> listEarlyJobs() {
         if (selection.isPresent()) {

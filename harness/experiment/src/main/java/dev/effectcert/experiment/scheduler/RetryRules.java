@@ -1,11 +1,11 @@
 package dev.effectcert.experiment.scheduler;
 
+import dev.effectcert.evidence.experiment.AttemptOutcome;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
-import dev.effectcert.plan.experiment.SurvivedFaults;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,14 +20,15 @@ public final class RetryRules {
     /** A message that few workflows send can be in every trace by chance. See journal/intermittent-messages.md. */
     private static final int MAX_MESSAGE_MISSES = 48;
 
-    /** {@code isErased} tells whether a host of the attempt's cell has exited since. */
-    public record Outcome(Experiment experiment, Status status, boolean isErased, boolean isBatched) {
-        public Outcome(Experiment experiment, Status status, boolean isErased) {
-            this(experiment, status, isErased, false);
-        }
-    }
+    /** A miss causes no fault, so the connections only age, and a message that only a new one sends does not come. */
+    private static final int MAX_RESTAGING_ATTEMPTS = 3;
 
     private RetryRules() {}
+
+    /** Returns whether {@code job}, which needs a further attempt after those with {@code statuses}, must get it on a new cell. */
+    public static boolean needsDedicatedCell(Job job, List<Status> statuses) {
+        return job.keepsHosts() && job.required() && statuses.size() >= MAX_RESTAGING_ATTEMPTS;
+    }
 
     /** Returns whether attempts with {@code statuses} leave {@code job} in need of another. */
     public static boolean needsAttempt(Job job, List<Status> statuses) {
@@ -45,30 +46,14 @@ public final class RetryRules {
                         < ExperimentAttempt.MIN_UNDISTURBED_COUNT;
     }
 
-    /** Lists the {@link SurvivedFaults} that landed, but only on hosts that were restarted later. */
-    public static List<Experiment> listRestagings(List<Outcome> outcomes, Set<Experiment> requiredExperiments) {
-        Map<Experiment, List<Status>> survivingStatuses = groupStatuses(
-                outcomes.stream().filter(outcome -> !outcome.isErased()).toList());
-        return outcomes.stream()
-                .filter(outcome -> outcome.status() == Status.LANDED)
-                .map(Outcome::experiment)
-                .filter(SurvivedFaults::containsExperiment)
-                .distinct()
-                .filter(experiment -> isOpen(
-                        experiment,
-                        requiredExperiments.contains(experiment),
-                        survivingStatuses.getOrDefault(experiment, List.of())))
-                .toList();
-    }
-
     /** Maps each experiment among {@code outcomes} to the statuses that {@link ExperimentAttempt#isCounted count}, which may be none. */
-    public static Map<Experiment, List<Status>> groupStatuses(List<Outcome> outcomes) {
+    private static Map<Experiment, List<Status>> groupStatuses(List<AttemptOutcome> outcomes) {
         return outcomes.stream()
                 .collect(Collectors.groupingBy(
-                        Outcome::experiment,
+                        AttemptOutcome::experiment,
                         Collectors.filtering(
-                                outcome -> ExperimentAttempt.isCounted(outcome.status(), outcome.isBatched()),
-                                Collectors.mapping(Outcome::status, Collectors.toList()))));
+                                AttemptOutcome::isCounted,
+                                Collectors.mapping(AttemptOutcome::status, Collectors.toList()))));
     }
 
     /**
@@ -76,11 +61,11 @@ public final class RetryRules {
      * without noise runs alone. Those that the cell did not begin form batches of as many as it did, which other cells can take
      * at once. Each batch is smaller than {@code batch}, so every job runs alone in the end.
      */
-    public static List<List<Job>> planRemainder(List<Job> batch, List<Outcome> outcomes) {
+    public static List<List<Job>> planRemainder(List<Job> batch, List<AttemptOutcome> outcomes) {
         Map<Experiment, List<Status>> statuses = groupStatuses(outcomes);
         Set<Experiment> missed = outcomes.stream()
                 .filter(outcome -> !outcome.status().isDisturbed())
-                .map(Outcome::experiment)
+                .map(AttemptOutcome::experiment)
                 .collect(Collectors.toSet());
         List<List<Job>> batches = new ArrayList<>();
         List<Job> disturbed = new ArrayList<>();

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.Event;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentsPlanned;
+import dev.effectcert.evidence.experiment.AttemptOutcome;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.cell.JobRunner.JobReport;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.Job.Rerun.Kind;
 import dev.effectcert.experiment.scheduler.JobResult;
-import dev.effectcert.experiment.scheduler.RetryRules.Outcome;
 import dev.effectcert.plan.Profiles;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
@@ -24,7 +25,9 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +54,8 @@ class JobRunnerTest {
             List.of());
     private static final Point GATE = Point.atStep(Point.Kind.GATE, 0);
     private static final Job RESET = createJob(GATE, ActionKind.RESET_CONNECTIONS, true);
+    private static final Job CRASH = createJob(GATE, ActionKind.CRASH_HOST, true);
+    private static final Point BEGIN_REPLY = new Point(Point.Kind.REPLY, 0, "BEGIN", Point.Filter.ANY);
     private static final Job TRACE = PLANNER.listInitialJobs().getFirst();
     private static final List<Job> PAUSES = Stream.of(0, 1)
             .flatMap(step -> Stream.of(Point.atStep(Point.Kind.GATE, step), Point.atStep(Point.Kind.EFFECT, step)))
@@ -58,20 +63,20 @@ class JobRunnerTest {
             .toList();
     private static final JobReport FINISHED = new JobReport(false, List.of());
 
-    /** Each job that is not restaged restarts the hosts first. */
+    /** Each job that is not a restaging restarts the hosts first. */
     private static final class ScriptedCell implements ExperimentCell {
-        final List<Outcome> outcomes = new ArrayList<>();
-        final List<Experiment> restaged = new ArrayList<>();
+        final List<AttemptOutcome> outcomes = new ArrayList<>();
         final List<Event> events = new ArrayList<>();
-        final List<List<Job>> restagedBatches = new ArrayList<>();
         final Map<Job, Status> statusesInBatch = new HashMap<>();
         Status status = Status.LANDED;
+        int attemptCount;
         boolean erasesBatches;
         int maxAttemptedCount = Integer.MAX_VALUE;
+        int roundSize = Integer.MAX_VALUE;
         int maxJobCount = Integer.MAX_VALUE;
         boolean hasFailedTrace;
         boolean hasRepeatInDoubtByWait;
-        boolean hasFailedOver;
+        boolean givesCoverage = true;
 
         @Override
         public boolean startCell() {
@@ -80,49 +85,61 @@ class JobRunnerTest {
 
         @Override
         public JobResult runJob(Job job) {
-            outcomes.replaceAll(
-                    outcome -> new Outcome(outcome.experiment(), outcome.status(), true, outcome.isBatched()));
-            outcomes.add(new Outcome(job.experiment(), status, false));
+            restartHostsFor(job);
+            if (!job.experiment().injections().isEmpty()) {
+                outcomes.add(new AttemptOutcome(job.experiment(), status, false, false, outcomes.size()));
+            }
+            attemptCount++;
             boolean hasTrace = job.traced() && status == Status.LANDED;
             return new JobResult(status, hasTrace ? new Trace(job.experiment(), List.of(GATE), true, false) : null);
         }
 
         @Override
-        public JobResult restageJob(Job job) {
-            restaged.add(job.experiment());
-            outcomes.add(new Outcome(job.experiment(), status, false));
-            return new JobResult(status, null);
-        }
-
-        @Override
         public void runBatch(List<Job> jobs) {
-            outcomes.replaceAll(
-                    outcome -> new Outcome(outcome.experiment(), outcome.status(), true, outcome.isBatched()));
+            restartHostsFor(jobs.getFirst());
+            int start = outcomes.size();
             jobs.stream()
                     .limit(maxAttemptedCount)
-                    .forEach(job -> outcomes.add(
-                            new Outcome(job.experiment(), statusesInBatch.getOrDefault(job, status), false, true)));
+                    .forEach(job -> outcomes.add(new AttemptOutcome(
+                            job.experiment(),
+                            statusesInBatch.getOrDefault(job, status),
+                            erasesBatches,
+                            true,
+                            start + jobs.indexOf(job) / roundSize)));
         }
 
-        @Override
-        public void restageBatch(List<Job> jobs) {
-            restagedBatches.add(jobs);
-            jobs.forEach(job -> outcomes.add(new Outcome(job.experiment(), status, erasesBatches, true)));
+        private void restartHostsFor(Job job) {
+            if (!job.keepsHosts()) {
+                outcomes.replaceAll(outcome -> new AttemptOutcome(
+                        outcome.experiment(), outcome.status(), true, outcome.isBatched(), outcome.startSequence()));
+            }
+        }
+
+        void setStatus(int index, Status laterStatus) {
+            AttemptOutcome outcome = outcomes.get(index);
+            outcomes.set(
+                    index,
+                    new AttemptOutcome(
+                            outcome.experiment(),
+                            laterStatus,
+                            outcome.isErased(),
+                            outcome.isBatched(),
+                            outcome.startSequence()));
         }
 
         @Override
         public boolean isReusable() {
-            return canRestage() && !hasFailedOver;
-        }
-
-        @Override
-        public boolean canRestage() {
             return outcomes.size() < maxJobCount;
         }
 
         @Override
-        public List<Outcome> listOutcomes() {
+        public List<AttemptOutcome> listOutcomes() {
             return List.copyOf(outcomes);
+        }
+
+        @Override
+        public boolean judgeRecords() {
+            return givesCoverage;
         }
 
         @Override
@@ -163,8 +180,8 @@ class JobRunnerTest {
 
         assertThat(runner.runJob(createJob(point, ActionKind.CRASH_HOST, isRequired)))
                 .isEqualTo(FINISHED);
-        runner.finishJobs(Runnable::run);
 
+        assertThat(runner.finishJobs()).isEmpty();
         assertThat(cell.outcomes).hasSize(expectedAttemptCount);
     }
 
@@ -188,8 +205,8 @@ class JobRunnerTest {
         cell.status = status;
 
         assertThat(runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, false))).isEqualTo(JobReport.RETRY);
-        runner.finishJobs(Runnable::run);
 
+        assertThat(runner.finishJobs()).isEmpty();
         assertThat(cell.outcomes).hasSize(1);
     }
 
@@ -210,93 +227,141 @@ class JobRunnerTest {
         assertThat(cell.outcomes).hasSize(1);
     }
 
-    @Test
-    void shouldRepeatAttemptThatALaterRecordDiscards() {
-        Job job = createJob(GATE, ActionKind.CRASH_HOST, false);
-        assertThat(runner.runJob(job)).isEqualTo(FINISHED);
-        cell.outcomes.set(0, new Outcome(job.experiment(), Status.LAB_NOISE, false));
+    @ParameterizedTest
+    @EnumSource(names = {"LAB_NOISE", "ENGINE_NOISE"})
+    void shouldPassOnAJobThatALaterRecordDiscardsEvenIfTheCellIsUnfit(Status laterStatus) {
+        assertThat(runner.runJob(CRASH)).isEqualTo(FINISHED);
+        cell.setStatus(0, laterStatus);
+        cell.maxJobCount = 1;
 
-        runner.finishJobs(Runnable::run);
-
-        assertThat(cell.outcomes).extracting(Outcome::status).containsExactly(Status.LAB_NOISE, Status.LANDED);
+        assertThat(runner.finishJobs()).containsExactly(List.of(CRASH.createRerun(Kind.CORRECTION)));
     }
 
-    /** Only {@code runJob} restarts hosts, and so could bring about a message that only a new process sends. */
     @Test
-    void knownIssueRestagingNeverRestartsHostsAfterMisses() {
-        Point message = new Point(Point.Kind.REPLY, 0, "BEGIN", Point.Filter.ANY);
-        Job survivedFault = createJob(message, ActionKind.PAUSE_HOST, true);
-        runner.runJob(survivedFault);
-        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+    void shouldPassOnADiscardedJobOnceWithTheNextReport() {
+        runner.runJob(CRASH);
+        cell.setStatus(0, Status.LAB_NOISE);
+
+        assertThat(runner.runJob(PAUSES.getFirst()).followUps())
+                .containsExactly(List.of(CRASH.createRerun(Kind.CORRECTION)));
+        assertThat(runner.finishJobs()).isEmpty();
+    }
+
+    /** The cell itself would give it no seventh attempt. */
+    @Test
+    void shouldPassOnAnOptionalJobWhoseLastMissALaterRecordDiscards() {
+        Job job = createJob(BEGIN_REPLY, ActionKind.CRASH_HOST, false);
         cell.status = Status.POINT_NOT_REACHED;
+        runner.runJob(job);
+        cell.setStatus(5, Status.LAB_NOISE);
 
-        runner.finishJobs(Runnable::run);
-
-        assertThat(cell.restaged).hasSize(48).containsOnly(survivedFault.experiment());
-        assertThat(cell.outcomes).hasSize(2 + 48);
+        assertThat(runner.finishJobs()).containsExactly(List.of(job.createRerun(Kind.CORRECTION)));
     }
 
     @Test
-    void shouldRestageButTakeNoJobAfterAFailover() {
-        runner.runJob(RESET);
-        runner.runJob(createJob(GATE, ActionKind.CRASH_SERVICES, true));
-        cell.hasFailedOver = true;
+    void shouldPassOnEveryJobOfACellThatGivesNoCoverage() {
+        Job restaging = RESET.createRerun(Kind.RESTAGING);
+        runner.runJob(TRACE);
+        runner.runJob(CRASH);
+        runner.runJob(restaging);
+        cell.givesCoverage = false;
 
-        assertThat(runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true))).isEqualTo(JobReport.RETRY);
-        runner.finishJobs(Runnable::run);
-
-        assertThat(cell.restaged).containsExactly(RESET.experiment());
+        assertThat(runner.finishJobs())
+                .containsExactlyInAnyOrder(
+                        List.of(TRACE.createRerun(Kind.CORRECTION)),
+                        List.of(CRASH.createRerun(Kind.CORRECTION)),
+                        List.of(restaging.createRerun(Kind.RESTAGING)));
     }
 
     @Test
-    void shouldRestageOnlySurvivedFaultsThatLandedBeforeARestart() {
-        runner.runJob(RESET);
-        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
-        cell.status = Status.POINT_NOT_REACHED;
-        runner.runJob(createJob(GATE, ActionKind.DROP_ACK, false));
-        cell.status = Status.LANDED;
-        runner.runJob(createJob(GATE, ActionKind.PAUSE_HOST, true));
+    void shouldEndAChainOfCorrections() {
+        cell.givesCoverage = false;
+        List<List<Job>> batches = List.of(List.of(CRASH));
+        while (!batches.isEmpty() && cell.attemptCount < 100) {
+            runner.runBatch(batches.getFirst());
+            batches = runner.finishJobs();
+        }
 
-        runner.finishJobs(Runnable::run);
-
-        assertThat(cell.restaged).containsExactly(RESET.experiment());
+        assertThat(cell.attemptCount).isEqualTo(7);
     }
 
     @ParameterizedTest
-    @CsvSource({"LANDED, 1", "INAPPLICABLE, 2", "POINT_NOT_REACHED, 6", "LAB_NOISE, 6"})
-    void shouldRestageUntilEnoughAttemptsHaveSurvived(Status status, int expectedAttemptCount) {
-        runner.runJob(RESET);
-        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+    @EnumSource(names = {"POINT_NOT_REACHED", "PREMISE_NOT_MET", "ENGINE_NOISE"})
+    void shouldPassARestagingToADedicatedCellAfterThreeMisses(Status status) {
+        Job restaging = createJob(BEGIN_REPLY, ActionKind.CRASH_SERVICES, true).createRerun(Kind.RESTAGING);
         cell.status = status;
 
-        runner.finishJobs(Runnable::run);
+        JobReport report = runner.runJob(restaging);
 
-        assertThat(cell.restaged).hasSize(expectedAttemptCount);
+        Job dedicated = restaging.createRerun(Kind.DEDICATED_RESTAGING);
+        assertThat(report).isEqualTo(new JobReport(false, List.of(List.of(dedicated))));
+        assertThat(cell.outcomes).hasSize(3);
+        assertThat(runner.finishJobs()).isEmpty();
+        assertThat(dedicated.keepsHosts()).isFalse();
+        assertThat(dedicated.getCellKind()).isEqualTo(Job.DEDICATED_CELL_KIND);
+    }
+
+    @Test
+    void shouldGiveADedicatedRestagingAllAttemptsAtItsMessage() {
+        cell.status = Status.POINT_NOT_REACHED;
+
+        runner.runJob(createJob(BEGIN_REPLY, ActionKind.CRASH_SERVICES, true).createRerun(Kind.DEDICATED_RESTAGING));
+
+        assertThat(cell.outcomes).hasSize(48);
+    }
+
+    @Test
+    void shouldPassOnOnlySurvivedFaultsThatLandedBeforeARestart() {
+        assertThat(runner.runJob(RESET)).isEqualTo(FINISHED);
+        assertThat(runner.runJob(CRASH).followUps()).containsExactly(List.of(RESET.createRerun(Kind.RESTAGING)));
+        cell.status = Status.POINT_NOT_REACHED;
+        assertThat(runner.runJob(createJob(GATE, ActionKind.DROP_ACK, false))).isEqualTo(FINISHED);
+        cell.status = Status.LANDED;
+        assertThat(runner.runJob(PAUSES.getFirst())).isEqualTo(FINISHED);
+
+        assertThat(runner.finishJobs()).isEmpty();
+    }
+
+    @Test
+    void shouldPassOnTheErasedFaultOfATrace() {
+        runner.runJob(new Job(RESET.experiment(), true, true));
+
+        assertThat(runner.runJob(CRASH).followUps())
+                .containsExactly(List.of(new Job(RESET.experiment(), false, false).createRerun(Kind.RESTAGING)));
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 48", "false, 6"})
-    void shouldRestageARequiredFaultUntilItsMessageComes(boolean isRequired, int expectedAttemptCount) {
-        Point message = new Point(Point.Kind.REPLY, 0, "CLAIM ?", Point.Filter.ANY);
-        runner.runJob(createJob(message, ActionKind.PAUSE_HOST, isRequired));
-        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
-        cell.status = Status.POINT_NOT_REACHED;
+    @CsvSource({"LANDED, true, 1", "INAPPLICABLE, true, 2", "POINT_NOT_REACHED, false, 6"})
+    void shouldRestageUntilEnoughAttemptsHaveSurvived(Status status, boolean isRequired, int expectedAttemptCount) {
+        runner.runJob(createJob(BEGIN_REPLY, ActionKind.RESET_CONNECTIONS, isRequired));
+        List<Job> restaging = runner.runJob(CRASH).followUps().getFirst();
+        cell.status = status;
 
-        runner.finishJobs(Runnable::run);
+        assertThat(runner.runBatch(restaging)).isEqualTo(FINISHED);
 
-        assertThat(cell.restaged).hasSize(expectedAttemptCount);
+        assertThat(cell.outcomes).hasSize(2 + expectedAttemptCount);
+        assertThat(runner.finishJobs()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LANDED", "POINT_NOT_REACHED"})
+    void shouldPassOnARestagingThatARestartHasErased(Status status) {
+        Job restaging = createJob(GATE, ActionKind.RESET_CONNECTIONS, false).createRerun(Kind.RESTAGING);
+        cell.status = status;
+        runner.runJob(restaging);
+        cell.status = Status.LANDED;
+
+        assertThat(runner.runJob(CRASH).followUps()).containsExactly(List.of(restaging.createRerun(Kind.RESTAGING)));
     }
 
     @Test
     void shouldStartNoAttemptOnceWorkIsSkipped() {
-        runner.runJob(RESET);
-        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+        runner.runJob(CRASH);
 
         runner.skipRemainingAttempts();
-        assertThat(runner.runJob(TRACE)).isEqualTo(JobReport.RETRY);
-        runner.finishJobs(Runnable::run);
 
-        assertThat(cell.outcomes).hasSize(2);
+        assertThat(runner.runJob(TRACE)).isEqualTo(JobReport.RETRY);
+        assertThat(cell.attemptCount).isEqualTo(1);
     }
 
     @Test
@@ -328,7 +393,7 @@ class JobRunnerTest {
         cell.hasFailedTrace = hasFailedTrace;
 
         assertThat(runner.runJob(TRACE)).isEqualTo(new JobReport(!hasFailedTrace, List.of()));
-        assertThat(cell.outcomes).hasSize(3);
+        assertThat(cell.attemptCount).isEqualTo(3);
     }
 
     @ParameterizedTest
@@ -336,7 +401,6 @@ class JobRunnerTest {
     void shouldPassOnAMissOfABatchToRunAlone(Status status) {
         cell.statusesInBatch.put(PAUSES.get(1), status);
         cell.statusesInBatch.put(PAUSES.get(2), status);
-        runner.runBatch(PAUSES);
 
         assertThat(runner.runBatch(PAUSES))
                 .isEqualTo(new JobReport(false, List.of(PAUSES.subList(1, 2), PAUSES.subList(2, 3))));
@@ -364,28 +428,57 @@ class JobRunnerTest {
     }
 
     @Test
-    void shouldRepeatABatchThatALaterRecordDiscards() {
+    void shouldPassOnARoundThatALaterRecordDiscardsAsOneBatch() {
         assertThat(runner.runBatch(PAUSES)).isEqualTo(FINISHED);
-        cell.outcomes.replaceAll(outcome -> new Outcome(outcome.experiment(), Status.LAB_NOISE, false, true));
+        cell.setStatus(0, Status.LAB_NOISE);
+        cell.setStatus(1, Status.LAB_NOISE);
+        cell.setStatus(2, Status.UNEXPLAINED_IN_BATCH);
+        cell.setStatus(3, Status.UNEXPLAINED_IN_BATCH);
 
-        runner.finishJobs(Runnable::run);
+        List<Job> corrections = createReruns(PAUSES, Kind.CORRECTION);
+        assertThat(runner.finishJobs())
+                .containsExactlyInAnyOrder(
+                        corrections.subList(0, 2), corrections.subList(2, 3), corrections.subList(3, 4));
+    }
 
-        assertThat(cell.outcomes)
-                .filteredOn(outcome -> outcome.status() == Status.LANDED && outcome.isBatched())
-                .hasSameSizeAs(PAUSES);
+    @Test
+    void shouldPassOnEachErasedRoundAsABatchOfItsOwn() {
+        cell.roundSize = 2;
+        runner.runBatch(PAUSES);
+
+        List<Job> restagings = createReruns(PAUSES, Kind.RESTAGING);
+        assertThat(runner.runJob(CRASH).followUps())
+                .containsExactly(restagings.subList(0, 2), restagings.subList(2, 4));
     }
 
     @ParameterizedTest
     @CsvSource({"false, 0", "true, 4"})
     void shouldRestageAnErasedBatchOnceAndThenEachJobAlone(boolean erasesBatches, int expectedAloneCount) {
         runner.runBatch(PAUSES);
-        runner.runJob(createJob(GATE, ActionKind.CRASH_HOST, true));
+        Deque<List<Job>> queue = new ArrayDeque<>(runner.runJob(CRASH).followUps());
         cell.erasesBatches = erasesBatches;
+        List<List<Job>> batches = new ArrayList<>();
 
-        runner.finishJobs(Runnable::run);
+        while (!queue.isEmpty()) {
+            batches.add(queue.remove());
+            queue.addAll(runner.runBatch(batches.getLast()).followUps());
+        }
 
-        assertThat(cell.restagedBatches).containsExactly(PAUSES);
-        assertThat(cell.restaged).hasSize(expectedAloneCount);
+        assertThat(batches.getFirst()).isEqualTo(createReruns(PAUSES, Kind.RESTAGING));
+        assertThat(batches.stream().skip(1)).hasSize(expectedAloneCount).allMatch(batch -> batch.size() == 1);
+    }
+
+    @Test
+    void shouldNotTakeAnErasedAttemptForThatOfARestagingInABatch() {
+        runner.runBatch(PAUSES);
+        List<Job> restagings = runner.runJob(CRASH).followUps().getFirst();
+        cell.statusesInBatch.put(restagings.getFirst(), Status.POINT_NOT_REACHED);
+
+        assertThat(runner.runBatch(restagings).followUps()).containsExactly(restagings.subList(0, 1));
+    }
+
+    private static List<Job> createReruns(List<Job> jobs, Kind kind) {
+        return jobs.stream().map(job -> job.createRerun(kind)).toList();
     }
 
     private static Job createJob(Point point, ActionKind action, boolean isRequired) {

@@ -100,11 +100,16 @@ public final class JudgedCell {
         checker.runCheckers(this::isScenarioStep, this::addFinding);
     }
 
+    /** Judges a cell whose quiet window has yet to begin, so that none of its findings needs to be final. */
+    public static JudgedCell judgeRunningCell(CellEvidence cell) {
+        return new JudgedCell(cell, new AgentActivity(0, /* isIntact= */ false, /* isLost= */ false), Map.of());
+    }
+
     public CellEvidence getCell() {
         return cell;
     }
 
-    Collection<ExperimentAttempt> getAttempts() {
+    public Collection<ExperimentAttempt> getAttempts() {
         return attempts;
     }
 
@@ -119,14 +124,21 @@ public final class JudgedCell {
 
     /** Returns why the cell gives no coverage even if it has sealed. */
     public Optional<Finding> findDisturbance() {
+        return findStop().or(() -> streamDisturbances().findFirst());
+    }
+
+    /** Returns whether the cell will give no coverage even if a full quiet window follows. */
+    public boolean isDisturbedBeforeWindow() {
+        return streamDisturbances().anyMatch(finding -> finding.reason() != Reason.QUIET_NOT_OBSERVED);
+    }
+
+    private Stream<Finding> streamDisturbances() {
         boolean hasLongStall = checker.hasLongStall();
-        return findStop()
-                .or(() -> findings.stream()
-                        .filter(ranked -> ranked.retention() != Retention.COUNTED
-                                && (ResultTable.isDisturbance(ranked.finding().reason(), hasLongStall)
-                                        || isResendDelayedByLab(ranked)))
-                        .map(RankedFinding::finding)
-                        .findFirst());
+        return findings.stream()
+                .filter(ranked -> ranked.retention() != Retention.COUNTED
+                        && (ResultTable.isDisturbance(ranked.finding().reason(), hasLongStall)
+                                || isResendDelayedByLab(ranked)))
+                .map(RankedFinding::finding);
     }
 
     private static boolean isResendDelayedByLab(RankedFinding ranked) {

@@ -22,12 +22,13 @@ final class SurvivalCoverage {
                 .toList();
     }
 
-    static boolean needsSurvival(ExperimentResult result) {
+    private static boolean needsSurvival(ExperimentResult result) {
         return result.hasLanded() && SurvivedFaults.containsExperiment(result.experiment());
     }
 
     /** {@code survivalByCell} is a cache. */
-    static ExperimentResult removeErasedAttempts(ExperimentResult result, Map<Integer, HostSurvival> survivalByCell) {
+    private static ExperimentResult removeErasedAttempts(
+            ExperimentResult result, Map<Integer, HostSurvival> survivalByCell) {
         return new ExperimentResult(
                 result.id(),
                 result.experiment(),

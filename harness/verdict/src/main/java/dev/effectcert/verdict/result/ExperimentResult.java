@@ -1,6 +1,7 @@
 package dev.effectcert.verdict.result;
 
 import dev.effectcert.evidence.cell.CellEvidence;
+import dev.effectcert.evidence.experiment.AttemptSeries;
 import dev.effectcert.evidence.experiment.ExperimentAttempt;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.verdict.Finding;
@@ -52,7 +53,7 @@ public record ExperimentResult(
     }
 
     public boolean hasLanded() {
-        return attempts.stream().anyMatch(entry -> entry.attempt().status() == ExperimentAttempt.Status.LANDED);
+        return createSeries().hasLanded();
     }
 
     public boolean hasLandedOnlyInBatches() {
@@ -67,28 +68,23 @@ public record ExperimentResult(
         return attempts.stream().filter(entry -> entry.attempt().isCounted()).toList();
     }
 
-    /** Returns whether it never started, or noise has left it too few attempts. */
     public boolean lacksUndisturbedAttempt() {
-        List<CellAttempt> counted = listCountedAttempts();
-        long undisturbedCount =
-                counted.stream().filter(entry -> !isDisturbed(entry.attempt())).count();
-        return !hasLanded()
-                && undisturbedCount < Math.clamp(counted.size(), 1, ExperimentAttempt.MIN_UNDISTURBED_COUNT);
+        return createSeries().lacksUndisturbedAttempt();
     }
 
-    /** The library that shifts clocks can itself make a correct engine stall. */
     public boolean isDisturbed(ExperimentAttempt attempt) {
-        return attempt.status().isDisturbed()
-                && (attempt.status() != ExperimentAttempt.Status.ENGINE_NOISE
-                        || experiment.findClockAction().isEmpty());
+        return AttemptSeries.isDisturbed(experiment, attempt.status());
     }
 
-    /** Returns whether an attempt landed, or enough attempts showed that the action has nothing to act on. */
     public boolean isCovered() {
-        return hasLanded()
-                || listCountedAttempts().stream()
-                                .filter(entry -> entry.attempt().status() == ExperimentAttempt.Status.INAPPLICABLE)
-                                .count()
-                        >= ExperimentAttempt.MIN_INAPPLICABLE_COUNT;
+        return createSeries().isCovered();
+    }
+
+    private AttemptSeries createSeries() {
+        return new AttemptSeries(
+                experiment,
+                listCountedAttempts().stream()
+                        .map(entry -> entry.attempt().status())
+                        .toList());
     }
 }

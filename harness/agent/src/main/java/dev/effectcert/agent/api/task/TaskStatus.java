@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param phaseCount the finished phases of main work
  * @param activityCount grows with all work, and with everything that restarts the quiet window
- * @param reports one for each item that has ended, in the order of the items
+ * @param reports one for each item that has ended, in the order of the items; and a last one if the member has found, after those, that other tasks must rerun some
  * @param failure present exactly in {@link Stage#FAILED}
  */
 public record TaskStatus(

@@ -75,6 +75,11 @@ public record WorkItem(
         return hasJob(Job::reservesCell);
     }
 
+    /** Returns whether this item restarts no host. Any other item may, and so erase it. */
+    public boolean keepsHosts() {
+        return job != null && job.keepsHosts();
+    }
+
     /** A task takes only the items that have the kind of its first. */
     public String cellKind() {
         return job == null ? Job.ORDINARY_CELL_KIND : job.getCellKind();

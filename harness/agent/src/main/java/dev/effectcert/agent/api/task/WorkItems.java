@@ -7,6 +7,7 @@ import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.experiment.Experiment;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,13 +43,18 @@ public final class WorkItems {
 
     private static WorkItem createItem(List<Job> batch) {
         Job first = batch.getFirst();
+        String suffix = first.rerun() == null
+                ? ""
+                : "-%s-%d".formatted(first.rerun().kind().name().toLowerCase(Locale.ROOT), first.getRerunNumber());
         if (batch.size() == 1) {
             Experiment experiment = first.experiment();
             return new WorkItem(
-                    first.traced() ? WorkIds.forTrace(experiment) : WorkIds.forExperiment(experiment), 0, first);
+                    (first.traced() ? WorkIds.forTrace(experiment) : WorkIds.forExperiment(experiment)) + suffix,
+                    0,
+                    first);
         }
         return new WorkItem(
-                WorkIds.forBatch(batch.stream().map(Job::experiment).toList()),
+                WorkIds.forBatch(batch.stream().map(Job::experiment).toList()) + suffix,
                 0,
                 first,
                 List.copyOf(batch.subList(1, batch.size())));
