@@ -1,5 +1,6 @@
 package dev.effectcert.agent;
 
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,5 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxCellCount how many cells may work at once; null to derive it from the processors
  * @param maxHostCount how many hosts all its main tasks may have
+ * @param spareHostCounts gives the present value of {@link dev.effectcert.agent.api.task.AgentCapacity#spareHostCount}
  */
-public record AgentLimits(@Nullable Integer maxCellCount, int maxHostCount, int maxMainTaskCount) {}
+public record AgentLimits(
+        @Nullable Integer maxCellCount, int maxHostCount, int maxMainTaskCount, IntSupplier spareHostCounts) {}

@@ -175,7 +175,8 @@ public final class AgentServer implements AutoCloseable {
                 offer.cellCount(),
                 limits.maxHostCount(),
                 limits.maxMainTaskCount(),
-                offer.slotCountBesideLoad());
+                offer.slotCountBesideLoad(),
+                limits.spareHostCounts().getAsInt());
     }
 
     private void assignRun(RunAssignment assignment) {

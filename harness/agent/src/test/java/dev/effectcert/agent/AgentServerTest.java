@@ -108,7 +108,7 @@ class AgentServerTest {
                 Address.ofLoopback(0),
                 root.resolve("agent"),
                 Isolation.DISABLED,
-                new AgentLimits(null, 100, 1),
+                new AgentLimits(null, 100, 1, () -> 0),
                 _ -> List.of());
         resources.add(server);
         client = new TaskClient(jsonClient, server.start());

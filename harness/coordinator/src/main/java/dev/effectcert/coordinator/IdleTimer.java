@@ -4,13 +4,12 @@ import dev.effectcert.protocol.config.Durations;
 import java.time.Duration;
 import java.util.Optional;
 
-/** Measures how long a run has had no task, and tells a wait behind other runs from a lab without a working agent. */
+/** Measures how long a run has had no task while no agent worked for another run either. */
 final class IdleTimer {
     // Long enough for an agent's restart on a busy machine.
     private static final int OUTAGE_TIMEOUTS_WITHOUT_AGENT = 3;
 
     private final Duration outageTimeout;
-    private Duration runIdleTime = Duration.ZERO;
     private Duration labIdleTime = Duration.ZERO;
 
     IdleTimer(Duration outageTimeout) {
@@ -19,14 +18,7 @@ final class IdleTimer {
 
     /** {@code hasBusyAgent} is whether a responding agent has a task of any run. */
     void addInterval(Duration interval, boolean hasUnjudgedTask, boolean hasBusyAgent) {
-        runIdleTime = hasUnjudgedTask ? Duration.ZERO : runIdleTime.plus(interval);
         labIdleTime = hasUnjudgedTask || hasBusyAgent ? Duration.ZERO : labIdleTime.plus(interval);
-    }
-
-    /** Returns why the run waits, once that has lasted for {@code outageTimeout}. */
-    Optional<String> findProblem() {
-        return Optional.of("no healthy agent has room for the run's next task")
-                .filter(_ -> runIdleTime.compareTo(outageTimeout) > 0);
     }
 
     /** Returns why a local run must end. A lab waits instead, since an agent can join it. */

@@ -157,6 +157,6 @@ final class RunTasks {
                     .findAbortCause()
                     .ifPresent(cause -> coordinator.updateRun(runId, current -> current.withAbort(cause)));
         }
-        files.recordProblem(idleTimer.findProblem().or(() -> witnessProblem));
+        files.recordProblem(witnessProblem);
     }
 }

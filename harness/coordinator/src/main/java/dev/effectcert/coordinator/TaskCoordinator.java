@@ -5,7 +5,9 @@ import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.api.task.SyncReply;
 import dev.effectcert.agent.api.task.SyncRequest;
 import dev.effectcert.agent.api.task.TaskStatus;
+import dev.effectcert.coordinator.task.RunQueue;
 import dev.effectcert.coordinator.task.ScheduledRun;
+import dev.effectcert.coordinator.task.SchedulerSnapshot;
 import dev.effectcert.coordinator.task.TaskLoop;
 import dev.effectcert.coordinator.task.TaskPorts;
 import dev.effectcert.coordinator.task.TaskRecord;
@@ -98,6 +100,14 @@ public final class TaskCoordinator implements AutoCloseable {
     public void retainAgents(List<Address> agents) {
         loopThread.execute(
                 () -> loop.retainAgents(agents.stream().map(Address::toString).collect(Collectors.toSet())));
+    }
+
+    public void setQueue(RunQueue queue) {
+        loopThread.execute(() -> loop.setQueue(queue));
+    }
+
+    public SchedulerSnapshot getSnapshot() {
+        return loop.getSnapshot();
     }
 
     /** Stops any task that the run still has, and deletes its records. Blocks. */

@@ -14,7 +14,6 @@ class IdleTimerTest {
         timer.addInterval(Duration.ofSeconds(1), /* hasUnjudgedTask= */ false, /* hasBusyAgent= */ false);
 
         assertThat(timer.findAbortCause()).isEmpty();
-        assertThat(timer.findProblem()).isPresent();
     }
 
     @Test
@@ -27,6 +26,5 @@ class IdleTimerTest {
 
         timer.addInterval(Duration.ofSeconds(1), /* hasUnjudgedTask= */ true, /* hasBusyAgent= */ false);
         assertThat(timer.findAbortCause()).isEmpty();
-        assertThat(timer.findProblem()).isEmpty();
     }
 }

@@ -29,11 +29,12 @@ final class RunWatcher {
 
     private void printStatus(RunStatus run) {
         Completion completion = run.completion();
-        if (run.problem() != null) {
+        if (run.queuePosition() != null) {
+            printNotice("Run " + run.runId() + " is at position " + run.queuePosition() + " in the queue"
+                    + (run.problem() == null ? "" : ": " + run.problem()));
+        } else if (run.problem() != null) {
             String state = run.state() == RunState.CANCELLED ? "cancelled" : "delayed";
             printNotice("Run " + run.runId() + " is " + state + " by the lab: " + run.problem());
-        } else if (run.queuePosition() != null) {
-            printNotice("Run " + run.runId() + " is at position " + run.queuePosition() + " in the queue");
         } else if (completion != null && completion.rerunId() != null) {
             String cause = completion.outcome() == Outcome.RUNNER_BLOCKED
                     ? "could not be judged"

@@ -19,19 +19,23 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The agents that have joined, and how long each has been silent. Confined to one thread. */
-final class AgentTable {
+public final class AgentTable {
     private static final int MAX_BACKOFF_SHIFT = 6;
 
     // An agent that has been silent for longer may be lost, and a task on it would wait for its lease to end.
     private static final long MAX_REPLY_AGE_NS = Duration.ofSeconds(2).toNanos();
 
     /** An agent that takes tasks while it {@code isResponding}, except those of {@code excludedRunIds}. */
-    record Machine(
+    public record Machine(
             TaskMember member,
             AgentCapacity capacity,
             boolean isResponding,
             Set<String> excludedRunIds,
-            Map<String, Integer> failureCountsByRun) {}
+            Map<String, Integer> failureCountsByRun) {
+        Capacity getMainCapacity() {
+            return new Capacity(capacity.maxHostCount(), capacity.maxMainTaskCount());
+        }
+    }
 
     private record Backoff(int failureCount, long endNs) {}
 
@@ -144,7 +148,7 @@ final class AgentTable {
                 .count();
     }
 
-    /** A backoff leaves an agent out only while another can take its work. */
+    /** A backoff leaves an agent out only while another can take cells. {@link MainPlacer} checks the same for main work. */
     List<Machine> listMachines(long nowNs) {
         List<Machine> machines = new ArrayList<>();
 

@@ -1,8 +1,12 @@
 package dev.effectcert.coordinator.task;
 
+import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.evidence.RunDescription;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -23,6 +27,33 @@ public final class HostPlacement {
                                 <= freeHostCount.applyAsInt(sorted.get(index))))
                 .mapToObj(count -> sorted.subList(0, count))
                 .findFirst();
+    }
+
+    /** Is empty if the groups fit idle agents with {@code maxHostCounts}. */
+    public static Optional<String> describeShortage(List<Integer> groupSizes, List<Integer> maxHostCounts) {
+        if (maxHostCounts.isEmpty()) {
+            return Optional.of("no agent is healthy");
+        }
+        return selectMachines(groupSizes, 1, maxHostCounts, Integer::intValue).isPresent()
+                ? Optional.empty()
+                : Optional.of(
+                        "%s hosts in groups of up to %s do not fit the lab's healthy agents, whose maxHosts are %s"
+                                .formatted(
+                                        groupSizes.stream()
+                                                .mapToInt(Integer::intValue)
+                                                .sum(),
+                                        Collections.max(groupSizes),
+                                        maxHostCounts));
+    }
+
+    /** Returns the hosts of a main task by the addresses of its {@code members}, in their order. */
+    public static Map<String, Integer> countHostsByAgent(
+            List<Integer> groupSizes, List<TaskMember> members, boolean hasServiceAgent) {
+        Map<String, Integer> hostCounts = new LinkedHashMap<>();
+        for (int index = 0; index < members.size(); index++) {
+            hostCounts.put(members.get(index).agent(), countHosts(groupSizes, index, members.size(), hasServiceAgent));
+        }
+        return hostCounts;
     }
 
     public static int countHosts(List<Integer> groupSizes, int memberIndex, int memberCount, boolean hasServiceAgent) {

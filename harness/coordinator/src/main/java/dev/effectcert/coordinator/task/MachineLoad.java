@@ -4,9 +4,7 @@ import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.api.task.WorkItem;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** The use of one agent during one pass of the scheduler. */
@@ -19,9 +17,6 @@ final class MachineLoad {
     /** The cells that have reported their last item and can take another. */
     final List<TaskRecord> idleCells = new ArrayList<>();
 
-    /** The cells that are idle or run an item. */
-    final Map<String, Integer> openCellCountsByTeam = new HashMap<>();
-
     /** The runs whose load runs here, or is about to. */
     final List<ScheduledRun> loadingRuns = new ArrayList<>();
 
@@ -31,18 +26,10 @@ final class MachineLoad {
      */
     boolean isSparedFromCells;
 
-    /** Whether it has a part of such a load, spared or not. */
-    boolean hasExclusiveWork;
-
-    /** Whether the services of such a load have this machine to themselves. */
-    boolean isReservedForServices;
-
     int cellCount;
     int workingCellCount;
     int drainingCellCount;
     int reservedCellCount;
-    int hostCount;
-    int mainTaskCount;
 
     MachineLoad(AgentTable.Machine machine) {
         this.machine = machine;
@@ -50,10 +37,6 @@ final class MachineLoad {
 
     boolean acceptsRun(ScheduledRun run) {
         return !machine.excludedRunIds().contains(run.runId());
-    }
-
-    int countFailures(ScheduledRun run) {
-        return machine.failureCountsByRun().getOrDefault(run.runId(), 0);
     }
 
     /** Traces are few and mostly wait, and the experiments that would follow the load must wait for them. */
@@ -79,23 +62,6 @@ final class MachineLoad {
 
     boolean hasRoomForCell() {
         return cellCount < machine.capacity().maxTaskCount();
-    }
-
-    boolean hasRoomForMainTask() {
-        return !isReservedForServices && mainTaskCount < machine.capacity().maxMainTaskCount();
-    }
-
-    Capacity getMainCapacity() {
-        return new Capacity(
-                machine.capacity().maxHostCount(), machine.capacity().maxMainTaskCount());
-    }
-
-    int countFreeHosts() {
-        return machine.capacity().maxHostCount() - hostCount;
-    }
-
-    int countOpenCells(String team) {
-        return openCellCountsByTeam.getOrDefault(team, 0);
     }
 
     private boolean hasRoomForReservation() {

@@ -61,6 +61,11 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
                 }
             }
         }
+        // The abort that follows the last attempt at the main work may not have been stored before a takeover.
+        awaitsMainWork &= tallies.entrySet().stream()
+                .noneMatch(entry -> entry.getKey().needsMachines()
+                        && !entry.getValue().isPending
+                        && entry.getValue().attemptCount >= MAX_ATTEMPT_COUNT);
         List<WorkItem> queuedItems = new ArrayList<>();
         tallies.forEach((item, tally) -> {
             if (!tally.isCovered && !tally.isSplit) {

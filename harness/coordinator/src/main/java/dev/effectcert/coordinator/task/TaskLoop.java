@@ -54,6 +54,8 @@ public final class TaskLoop {
     /** The time in which this loop has been asking the agents. All of its timeouts use it. */
     private long activeNs;
 
+    private volatile SchedulerSnapshot snapshot;
+
     /** An agent loses its tasks once it has not replied for {@code leaseTimeout}. {@code stored} was read under {@code epoch}. */
     public TaskLoop(long epoch, TaskPorts.Records stored, Duration leaseTimeout, TaskPorts ports) {
         this.epoch = epoch;
@@ -63,6 +65,7 @@ public final class TaskLoop {
         this.leaseTimeout = leaseTimeout;
         lastStepNs = ports.getNanoTime();
         table.listUnjudgedTasks().forEach(task -> task.members().forEach(member -> addAgent(member.agent())));
+        snapshot = new MainScheduler(table, List.of(), agents.countPendingAgents()).createSnapshot(Map.of());
     }
 
     /** Runs until a write fails, and then fails the returned future. Only a new epoch can learn that write's outcome. */
@@ -87,6 +90,15 @@ public final class TaskLoop {
      */
     public void submitRun(ScheduledRun run, int firstTaskNumber) {
         table.activateRun(run, firstTaskNumber);
+    }
+
+    public void setQueue(RunQueue queue) {
+        table.setQueue(queue);
+    }
+
+    /** May be called from any thread. */
+    public SchedulerSnapshot getSnapshot() {
+        return snapshot;
     }
 
     /** Completes with true once the change is stored, or with false if the run is unknown or has its outcome. */
@@ -189,6 +201,7 @@ public final class TaskLoop {
                 getDriver(task).setLoadWithheld(scheduler.withholdsLoad(task));
             }
         }
+        snapshot = scheduler.createSnapshot();
         endedLeases.forEach(this::endLease);
         table.endFinishedRuns();
     }

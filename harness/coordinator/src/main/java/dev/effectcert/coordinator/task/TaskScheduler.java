@@ -4,9 +4,7 @@ import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.evidence.event.Phase;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,9 +19,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives queued items to agents. Main work starts as {@link MainPlacer} allows. Of the cell items, those
- * of the team that uses the fewest slots go next, with its oldest run. A cell takes items until its run has none left or another
- * team needs its room, so that they share one quiet window. An instance makes one pass.
+ * Gives queued items to agents. Main work starts as {@link MainScheduler} decides, and {@link CellShares} says whose cell
+ * item goes next. A cell takes items until its run has none left or another run needs its room, so that they share one quiet window.
+ * An instance makes one pass.
  */
 final class TaskScheduler {
     // Bounds what the loss of one task repeats, and the size of its orders.
@@ -36,7 +34,9 @@ final class TaskScheduler {
     private final Function<TaskRecord, OptionalInt> finishedPhaseCounts;
     private final Map<TaskMember, MachineLoad> loads = new LinkedHashMap<>();
     private final Map<String, RunDemand> demands = new LinkedHashMap<>();
-    private final Map<String, Integer> slotCountsByTeam = new HashMap<>();
+    private final MainScheduler mainScheduler;
+    private final CellShares shares = new CellShares();
+    private final ActivityTally activities = new ActivityTally();
     private final Set<String> agentsWithRunningCell = new HashSet<>();
 
     /** The runs whose main work has shown that the engine starts. */
@@ -51,6 +51,7 @@ final class TaskScheduler {
         this.table = table;
         this.pendingAgentCount = pendingAgentCount;
         this.finishedPhaseCounts = finishedPhaseCounts;
+        mainScheduler = new MainScheduler(table, machines, pendingAgentCount);
         machines.forEach(machine -> loads.put(machine.member(), new MachineLoad(machine)));
         table.listRuns()
                 .forEach(run -> demands.put(
@@ -67,7 +68,7 @@ final class TaskScheduler {
 
     void scheduleItems() {
         List<ScheduledRun> runs = table.listActiveRuns();
-        startMainWork(runs);
+        mainScheduler.startTasks().forEach(this::addMainTask);
         placeCellItems(runs.stream()
                 .filter(run -> startedRunIds.contains(run.runId())
                         || !table.getCoverage(run.runId()).awaitsMainWork())
@@ -92,6 +93,23 @@ final class TaskScheduler {
                 };
     }
 
+    /** Call it once, after the items have been scheduled. */
+    SchedulerSnapshot createSnapshot() {
+        table.listUnjudgedTasks().stream()
+                .filter(TaskRecord::holdsLease)
+                .forEach(task -> activities.addLeasedTask(task, awaitsLoad(task)));
+        return mainScheduler.createSnapshot(demands.keySet().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Function.identity(), runId -> activities.describeRun(runId, mainScheduler))));
+    }
+
+    private boolean awaitsLoad(TaskRecord task) {
+        return task.hasMainWork()
+                && task.hasRunningItem()
+                && finishedPhaseCounts.apply(task).orElse(0) == TaskDriver.LOAD_INDEX
+                && withholdsLoad(task);
+    }
+
     private boolean hasRoomForLoad(TaskRecord mainTask) {
         return mainTask.members().stream().map(loads::get).allMatch(load -> load != null && load.hasRoomBesideLoad());
     }
@@ -107,11 +125,6 @@ final class TaskScheduler {
         for (int index = 0; index < task.members().size(); index++) {
             MachineLoad load = loads.get(task.members().get(index));
             if (load != null) {
-                load.mainTaskCount++;
-                load.hostCount += HostPlacement.countHosts(
-                        run.groupSizes(), index, task.members().size(), task.hasServiceAgent());
-                load.isReservedForServices |= index == 0 && task.hasServiceAgent() && task.hasRunningItem();
-                load.hasExclusiveWork |= task.hasRunningItem() && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
                 load.isSparedFromCells |= (index == 0 || task.hasServiceAgent())
                         && task.hasRunningItem()
                         && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
@@ -145,9 +158,9 @@ final class TaskScheduler {
         }
     }
 
-    private static void addOpenCell(RunDemand demand, MachineLoad load, String cellKind) {
+    private void addOpenCell(RunDemand demand, MachineLoad load, String cellKind) {
         load.cellCount++;
-        load.openCellCountsByTeam.merge(demand.run.team(), 1, Integer::sum);
+        shares.addOpenCells(load, demand.run, 1);
         demand.openCellCountsByKind.merge(cellKind, 1, Integer::sum);
     }
 
@@ -159,7 +172,7 @@ final class TaskScheduler {
     }
 
     private void addWorkingCell(RunDemand demand, TaskMember member) {
-        slotCountsByTeam.merge(demand.run.team(), 1, Integer::sum);
+        shares.addWorkingCell(demand.run);
         agentsWithRunningCell.add(member.agent());
         MachineLoad load = loads.get(member);
         if (load != null) {
@@ -167,27 +180,9 @@ final class TaskScheduler {
         }
     }
 
-    private void startMainWork(List<ScheduledRun> runs) {
-        MainPlacer placer = new MainPlacer(List.copyOf(loads.values()), pendingAgentCount, runs.size());
-        for (ScheduledRun run : runs) {
-            for (WorkItem item : table.getCoverage(run.runId()).queuedItems().stream()
-                    .filter(WorkItem::needsMachines)
-                    .toList()) {
-                placer.placeWork(run, item)
-                        .ifPresent(layout -> addMainTask(
-                                table.addTask(run.runId(), layout.listMembers(), layout.hasServiceAgent(), item)));
-            }
-        }
-    }
-
     private void placeCellItems(List<RunDemand> remaining) {
-        Comparator<RunDemand> order = Comparator.comparingInt(
-                        (RunDemand demand) -> slotCountsByTeam.getOrDefault(demand.run.team(), 0))
-                // Otherwise equal teams would take turns, and each item would start a new cell.
-                .thenComparing(demand -> demand.idleCellCount == 0)
-                .thenComparing(demand -> demand.run.submittedAt());
         while (!remaining.isEmpty()) {
-            RunDemand next = Collections.min(remaining, order);
+            RunDemand next = shares.selectNext(remaining);
             WorkItem item = next.items.poll();
             if (item == null) {
                 remaining.remove(next);
@@ -198,6 +193,7 @@ final class TaskScheduler {
                 next.items.removeIf(WorkItem::awaitsTraces);
             } else if (!placeCellItem(next, item)) {
                 next.items.removeIf(other -> other.cellKind().equals(item.cellKind()));
+                activities.addUnplacedItem(next.run.runId());
                 evictCells(next.run);
             }
         }
@@ -239,12 +235,11 @@ final class TaskScheduler {
         return true;
     }
 
-    /** Makes room for the team of {@code run} on each full machine, up to an equal share. Every draining cell counts as its room. */
+    /** Makes room for {@code run} on each full machine, up to an equal share. */
     private void evictCells(ScheduledRun run) {
         for (MachineLoad load : loads.values()) {
             for (TaskRecord cell : load.hasRoomForCell() ? List.<TaskRecord>of() : List.copyOf(load.idleCells)) {
-                String team = table.getRun(cell.id()).team();
-                if (load.countOpenCells(team) > load.countOpenCells(run.team()) + load.drainingCellCount + 1) {
+                if (shares.exceedsShare(load, table.getRun(cell.id()), run)) {
                     drainIdleCell(load, cell);
                 }
             }
@@ -254,7 +249,7 @@ final class TaskScheduler {
     private void drainIdleCell(MachineLoad load, TaskRecord cell) {
         RunDemand demand = getDemand(cell.id().runId());
         load.idleCells.remove(cell);
-        load.openCellCountsByTeam.merge(demand.run.team(), -1, Integer::sum);
+        shares.addOpenCells(load, demand.run, -1);
         load.drainingCellCount++;
         demand.idleCellCount--;
         demand.openCellCountsByKind.merge(cell.getCellKind(), -1, Integer::sum);

@@ -43,11 +43,21 @@ final class TaskTable {
 
     private final Set<String> endedRunIds = new HashSet<>();
 
+    private RunQueue queue = RunQueue.EMPTY;
+
     TaskTable(TaskPorts.Records stored) {
         stored.runs().forEach(this::putRun);
         stored.tasks().forEach(this::putTask);
         changedRuns.clear();
         changedTasks.clear();
+    }
+
+    RunQueue getQueue() {
+        return queue;
+    }
+
+    void setQueue(RunQueue queue) {
+        this.queue = queue;
     }
 
     Optional<ScheduledRun> findRun(String runId) {

@@ -19,22 +19,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each run has 12 groups of 16 hosts. */
+/** Each run has 12 groups of 16 hosts. An agent for 56 hosts has room for three groups, and for the reserve of a small lab. */
 class MainLayoutTest {
     private final TaskTable table = new TaskTable(new TaskPorts.Records(List.of(), List.of()));
 
     @ParameterizedTest
     @CsvSource({
-        "EXCLUSIVE, true, 8, 50, 5, true",
-        "EXCLUSIVE, true, 6, 50, 5, true",
-        "EXCLUSIVE, true, 5, 50, 4, false",
-        "EXCLUSIVE, true, 16, 50, 7, true",
-        "EXCLUSIVE, true, 100, 50, 13, true",
-        "EXCLUSIVE, false, 16, 50, 6, false",
+        "EXCLUSIVE, true, 8, 56, 5, true",
+        "EXCLUSIVE, true, 6, 56, 5, true",
+        "EXCLUSIVE, true, 5, 56, 4, false",
+        "EXCLUSIVE, true, 16, 56, 7, true",
+        "EXCLUSIVE, true, 100, 56, 13, true",
+        "EXCLUSIVE, false, 16, 56, 6, false",
         "EXCLUSIVE, true, 1, 256, 1, false",
         "EXCLUSIVE, true, 2, 256, 1, false",
         "EXCLUSIVE, true, 3, 256, 2, true",
-        "PAUSES_OWN_CELLS, true, 16, 50, 4, false"
+        "PAUSES_OWN_CELLS, true, 16, 56, 4, false"
     })
     void shouldSpreadAFullSizeRunOverHalfOfTheLab(
             ScheduledRun.LoadPolicy policy,
@@ -56,7 +56,7 @@ class MainLayoutTest {
         addRun("first", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
         addRun("second", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
 
-        assertThat(scheduleTasks(8, 50))
+        assertThat(scheduleTasks(8, 56))
                 .extracting(task -> task.members().size())
                 .containsExactly(4, 4);
     }
@@ -76,7 +76,7 @@ class MainLayoutTest {
                         Duration.ofHours(1)),
                 0);
 
-        List<TaskRecord> tasks = scheduleTasks(10, 50);
+        List<TaskRecord> tasks = scheduleTasks(10, 56);
 
         assertThat(tasks).extracting(task -> task.id().runId()).containsExactly("large-1", "large-2", "small");
         assertThat(tasks.getLast().members()).extracting(TaskMember::agent).containsExactly("agent-9");
@@ -85,13 +85,13 @@ class MainLayoutTest {
     @Test
     void shouldPlaceNoHostsBesideTheServicesUntilTheirLoadHasEnded() {
         addRun("first", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
-        TaskRecord first = scheduleTasks(8, 50).getFirst();
+        TaskRecord first = scheduleTasks(8, 56).getFirst();
         addRun("second", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
-        assertThat(scheduleTasks(8, 50)).hasSize(1);
+        assertThat(scheduleTasks(8, 56)).hasSize(1);
 
         table.putTask(first.withReport(new WorkReport(false, true, List.of())).withState(TaskRecord.State.DRAINING));
 
-        assertThat(scheduleTasks(8, 50).getLast().members())
+        assertThat(scheduleTasks(8, 56).getLast().members())
                 .hasSize(4)
                 .contains(first.members().getFirst())
                 .doesNotContain(first.members().getLast());
@@ -100,14 +100,14 @@ class MainLayoutTest {
     @Test
     void shouldStartCellsOnlyOnTheOtherMachines() {
         addRun("run", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
-        TaskRecord main = scheduleTasks(8, 50).getFirst();
+        TaskRecord main = scheduleTasks(8, 56).getFirst();
         ScheduledRun run = table.getRun(main.id());
         table.putRun(run.withItems(Stream.concat(
                         run.items().stream(),
                         IntStream.range(0, 40).mapToObj(index -> new WorkItem("cell-" + index, 0)))
                 .toList()));
 
-        assertThat(scheduleTasks(8, 50))
+        assertThat(scheduleTasks(8, 56))
                 .filteredOn(task -> !task.hasMainWork())
                 .hasSize(3 * 4)
                 .noneMatch(cell -> main.members().containsAll(cell.members()));

@@ -17,6 +17,7 @@ import dev.effectcert.protocol.manifest.Manifests;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,30 @@ class RunCoverageTest {
         assertThat(items.get(2).id()).isEqualTo(items.get(0).id());
         assertThat(RunCoverage.computeCoverage(run, List.of(sealed)).queuedItems())
                 .containsExactly(items.get(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true", "6, false"})
+    void shouldAwaitNoMainWorkThatHasUsedAllItsAttempts(int attemptCount, boolean isAwaited) {
+        WorkItem main = new WorkItem("main", 1);
+        ScheduledRun run = new ScheduledRun(
+                "run",
+                "red",
+                Instant.EPOCH,
+                List.of(main),
+                List.of(),
+                ScheduledRun.LoadPolicy.EXCLUSIVE,
+                Duration.ZERO);
+        TaskRecord lost = new TaskRecord(
+                new TaskId("run", 0),
+                List.of(new TaskMember("agent", 1)),
+                TaskRecord.State.JUDGED,
+                List.of(new TaskRecord.Attempt(main, null, WorkResult.INCONCLUSIVE)),
+                List.of());
+
+        assertThat(RunCoverage.computeCoverage(run, Collections.nCopies(attemptCount, lost))
+                        .awaitsMainWork())
+                .isEqualTo(isAwaited);
     }
 
     @ParameterizedTest

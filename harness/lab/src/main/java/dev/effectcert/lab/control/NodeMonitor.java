@@ -3,9 +3,12 @@ package dev.effectcert.lab.control;
 import dev.effectcert.agent.api.TaskClient;
 import dev.effectcert.coordinator.TaskCoordinator;
 import dev.effectcert.coordinator.task.Capacity;
+import dev.effectcert.coordinator.task.MainLayout;
+import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.lab.agent.RunDirectories;
 import dev.effectcert.lab.api.NodeRole;
 import dev.effectcert.lab.api.NodeStatus;
+import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.node.NodeHealth;
@@ -24,11 +27,11 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -115,15 +118,50 @@ final class NodeMonitor implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the hosts of the run's main work by the names of their agents. A run that has none now shows its allocation. */
+    /** Returns the hosts of the run's main task by the names of their agents. It has none while it waits for a new one. */
     Map<String, Integer> countHostsByAgent(RunRecord run) {
-        Map<Address, Integer> hostCounts = run.getState().holdsAgents() ? mainHosts.countHosts(run) : Map.of();
-        Map<String, Integer> current = listAgents().stream()
-                .filter(agent -> hostCounts.containsKey(agent.address()))
-                .collect(Collectors.toMap(NodeConfig::name, agent -> hostCounts.getOrDefault(agent.address(), 0)));
-        return current.isEmpty()
-                ? run.listShares().stream().collect(Collectors.toMap(Allocation.Share::agent, Allocation.Share::hosts))
-                : current;
+        List<Allocation.Share> shares = run.getState() == RunState.RUNNING
+                ? mainHosts
+                        .findLatestTask(run)
+                        .filter(task -> task.failure() == null)
+                        .map(task -> listShares(run, task))
+                        .orElse(List.of())
+                : run.listShares();
+        return shares.stream()
+                .collect(Collectors.toMap(Allocation.Share::agent, Allocation.Share::hosts, Integer::sum));
+    }
+
+    /** Is empty before the run's first main task. */
+    Optional<List<Allocation.Share>> findLatestShares(RunRecord run) {
+        return mainHosts.findLatestTask(run).map(task -> listShares(run, task));
+    }
+
+    /** Returns the cores of the smallest agent of {@code layout}. */
+    int countMinCores(MainLayout layout) {
+        return layout.members().stream()
+                .mapToInt(member -> countCores(findAgentName(member.agent())))
+                .min()
+                .orElseThrow();
+    }
+
+    private List<Allocation.Share> listShares(RunRecord run, TaskRecord task) {
+        return MainHosts.countHosts(run, task).entrySet().stream()
+                .map(hosts -> new Allocation.Share(
+                        findAgentName(hosts.getKey()), Address.parse(hosts.getKey()), hosts.getValue()))
+                .toList();
+    }
+
+    /** An agent that has not announced itself in this epoch is named by its address. */
+    private String findAgentName(String address) {
+        return listAgents().stream()
+                .filter(agent -> agent.address().toString().equals(address))
+                .map(NodeConfig::name)
+                .findFirst()
+                .orElse(address);
+    }
+
+    private int countCores(String agentName) {
+        return coreCountsByName.getOrDefault(agentName, ASSUMED_CORE_COUNT);
     }
 
     /** A run has a stream on every shard, so it cannot be sealed unless each has a majority. */
@@ -135,30 +173,16 @@ final class NodeMonitor implements AutoCloseable {
                         > LabConfig.WITNESSES_PER_SHARD / 2);
     }
 
-    AgentPool getAgentPool() {
-        List<AgentPool.Agent> agents = new ArrayList<>();
-        for (NodeConfig node : listAgents()) {
-            NodeHealth health = getHealth(node);
-            NodeHealth.AgentDetails details = health.agent();
-            if (health.healthy() && details != null) {
-                agents.add(new AgentPool.Agent(node.name(), node.address(), details.coreCount(), details.capacity())
-                        .withUsage(
-                                sumAdmissions(node, /* isSmall= */ false), sumAdmissions(node, /* isSmall= */ true)));
-            }
-        }
-        return new AgentPool(agents);
-    }
-
     /** Returns the most that the agents can offer once all are healthy. One that is down has its configured limit, or none. */
     AgentPool getMaximumPool() {
         return new AgentPool(listAgents().stream()
                 .map(node -> {
                     NodeHealth.AgentDetails details = getHealth(node).agent();
-                    Capacity capacity = details != null
-                            ? details.capacity()
-                            : new Capacity(Objects.requireNonNullElse(node.maxHosts(), Integer.MAX_VALUE), 1);
-                    int coreCount = coreCountsByName.getOrDefault(node.name(), ASSUMED_CORE_COUNT);
-                    return new AgentPool.Agent(node.name(), node.address(), coreCount, capacity);
+                    return new AgentPool.Agent(
+                            countCores(node.name()),
+                            details != null
+                                    ? details.capacity().hosts()
+                                    : Objects.requireNonNullElse(node.maxHosts(), Integer.MAX_VALUE));
                 })
                 .toList());
     }
@@ -189,8 +213,7 @@ final class NodeMonitor implements AutoCloseable {
     /** Lists the agents whose loss would repeat no main work. */
     Set<String> listAgentsWithoutMainWork() {
         return listAgents().stream()
-                .filter(agent -> store.listRunsOnAgents()
-                        .noneMatch(run -> mainHosts.countHosts(run).containsKey(agent.address())))
+                .filter(agent -> sumUsage(agent).runs() == 0)
                 .map(NodeConfig::name)
                 .collect(Collectors.toSet());
     }
@@ -221,44 +244,8 @@ final class NodeMonitor implements AutoCloseable {
                 used);
     }
 
-    /** A finished run holds its share until the agent has released it. */
-    private Stream<RunRecord> listRunsOn(NodeConfig agent) {
-        NodeHealth.AgentDetails details = getHealth(agent).agent();
-        return Stream.concat(
-                        store.listRunsOnAgents().map(RunRecord::getId),
-                        details == null ? Stream.empty() : details.runIds().stream())
-                .distinct()
-                .flatMap(runId -> store.findRun(runId).stream())
-                .filter(run -> run.listShares().stream()
-                        .anyMatch(share -> share.agent().equals(agent.name())));
-    }
-
     private Capacity sumUsage(NodeConfig agent) {
-        int hostCount = store.listRunsOnAgents()
-                .mapToInt(run -> mainHosts.countHosts(run).getOrDefault(agent.address(), 0))
-                .sum();
-        return new Capacity(hostCount, (int) listRunsOn(agent).count());
-    }
-
-    private Capacity sumAdmissions(NodeConfig agent, boolean isSmall) {
-        Predicate<RunRecord> isCounted = run -> run.spec().isSmall() == isSmall;
-        int hostCount = store.listRunsOnAgents()
-                .filter(isCounted)
-                .mapToInt(run -> countAdmittedHosts(run).getOrDefault(agent.address(), 0))
-                .sum();
-        return new Capacity(hostCount, (int) listRunsOn(agent).filter(isCounted).count());
-    }
-
-    /**
-     * The scheduler may choose other agents than the admission did. Hosts still count where their run does, or one agent would have room only for
-     * hosts, and another only for a run. They count where they are only while an agent of the admission is unhealthy.
-     */
-    private Map<Address, Integer> countAdmittedHosts(RunRecord run) {
-        Map<Address, Integer> current = mainHosts.countHosts(run);
-        boolean areAgentsHealthy = run.listShares().stream()
-                .allMatch(share ->
-                        reports.getOrDefault(share.agent(), UNREACHABLE).healthy());
-        return areAgentsHealthy && !current.isEmpty() ? MainHosts.countAllocatedHosts(run) : current;
+        return coordinator.getSnapshot().sumUsage(agent.address().toString());
     }
 
     private void pollNode(NodeConfig node) {

@@ -1,16 +1,24 @@
 package dev.effectcert.lab.control;
 
 import dev.effectcert.coordinator.RunProgress;
-import dev.effectcert.coordinator.task.TaskRecord;
+import dev.effectcert.coordinator.RunSizes;
+import dev.effectcert.coordinator.task.MainDecision;
+import dev.effectcert.coordinator.task.MainLayout;
+import dev.effectcert.coordinator.task.MainRequest;
+import dev.effectcert.coordinator.task.RunActivity;
+import dev.effectcert.coordinator.task.RunQueue;
+import dev.effectcert.coordinator.task.ScheduledRun;
+import dev.effectcert.coordinator.task.SchedulerSnapshot;
 import dev.effectcert.lab.api.Estimate;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.node.PeriodicTask;
-import dev.effectcert.lab.queue.AgentPool;
+import dev.effectcert.lab.queue.Allocation;
 import dev.effectcert.lab.queue.QueueForecast;
 import dev.effectcert.lab.queue.RunRecord;
 import dev.effectcert.lab.queue.RunSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,16 +28,20 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Admits queued runs as capacity allows, and keeps a {@link RunWorker} going for each admitted run. Thread-safe. */
+/** Admits the queued runs that the scheduler would place at once, and keeps a {@link RunWorker} going for each admitted run. Thread-safe. */
 final class RunScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunScheduler.class);
     private static final Duration INTERVAL = Duration.ofMillis(200);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
     // Bounds the cost of a status request.
     private static final int MAX_FORECAST_RUNS = 200;
+
+    // A run that is being judged, or waits for agents that are down, takes no room. But it holds its plan in the heap.
+    private static final int MAX_RUNS_BEYOND_CAPACITY = 16;
 
     private final LabContext lab;
     private final Map<String, RunWorker> workers = new ConcurrentHashMap<>();
@@ -40,13 +52,15 @@ final class RunScheduler implements AutoCloseable {
 
     RunScheduler(LabContext lab) {
         this.lab = lab;
-        RunTimeouts timeouts = new RunTimeouts(lab.store(), lab.config().limits());
+        RunTimeouts timeouts =
+                new RunTimeouts(lab.session(), lab.store(), lab.config().limits());
         task = new PeriodicTask("scheduler", INTERVAL, () -> {
             if (lab.rollbacks().findProblem().isEmpty()) {
                 startTaskLoop();
                 admitRuns();
                 startWorkers();
-                timeouts.addInterval(INTERVAL, this::isWorking);
+                recordShares();
+                timeouts.addInterval(INTERVAL, this::getTimeShare);
                 deleteFinishedTasks();
             }
         });
@@ -56,13 +70,16 @@ final class RunScheduler implements AutoCloseable {
         return Optional.ofNullable(workers.get(runId));
     }
 
-    /** Returns a function from a queued run to the reason, other than its turn, why it cannot start. */
+    /** Returns a function from a queued run to the reason why it cannot start now. */
     Function<RunSpec, Optional<String>> diagnoseQueue() {
         if (!lab.nodes().isWitnessAvailable()) {
             return _ -> Optional.of("a witness shard has no healthy majority");
         }
-        AgentPool pool = lab.nodes().getAgentPool();
-        return spec -> pool.describeShortage(spec.groupSizes());
+        SchedulerSnapshot snapshot = lab.tasks().getSnapshot();
+        Map<String, MainDecision> decisions = decideAdmissions(snapshot);
+        return spec -> decisions.get(spec.runId()) instanceof MainDecision.Waiting(String reason)
+                ? snapshot.describeShortage(spec.createRequest()).or(() -> Optional.of(reason))
+                : Optional.empty();
     }
 
     /** Returns the estimates for the running runs and the first runs of {@code orderedQueue}, by run id. */
@@ -84,7 +101,8 @@ final class RunScheduler implements AutoCloseable {
         }
         return forecast.estimateRuns(
                 orderedQueue.stream().limit(MAX_FORECAST_RUNS).toList(),
-                lab.nodes().getAgentPool());
+                listAdmittedRuns(),
+                lab.tasks().getSnapshot());
     }
 
     /**
@@ -124,26 +142,76 @@ final class RunScheduler implements AutoCloseable {
     }
 
     private void admitRuns() {
-        while (lab.store().listRuns(RunState.QUEUED).findAny().isPresent()
-                && lab.nodes().isWitnessAvailable()) {
-            Optional<AgentPool.Admission> next = lab.nodes()
-                    .getAgentPool()
-                    .findNext(lab.store().listQueue().stream()
-                            .map(RunRecord::spec)
-                            .toList());
-            if (next.isEmpty()) {
-                return;
-            }
-            lab.store()
-                    .updateRun(
-                            next.get().spec().runId(),
-                            run -> run.withAllocation(next.get().allocation()));
+        if (lab.nodes().isWitnessAvailable()) {
+            decideAdmissions(lab.tasks().getSnapshot()).forEach((runId, decision) -> {
+                if (decision instanceof MainDecision.Placed(MainLayout layout)) {
+                    lab.store().updateRun(runId, run -> run.withAllocation(createAllocation(run, layout)));
+                }
+            });
         }
+        lab.tasks()
+                .setQueue(new RunQueue(
+                        listAdmittedRuns(),
+                        Math.toIntExact(lab.store().listRuns(RunState.QUEUED).count())));
     }
 
-    private boolean isWorking(String runId) {
-        return lab.nodes().isWitnessAvailable()
-                && lab.tasks().getStore().listTasks(runId).stream().anyMatch(TaskRecord::holdsLease);
+    private Allocation createAllocation(RunRecord run, MainLayout layout) {
+        return new Allocation(
+                Instant.now(),
+                List.of(),
+                RunSizes.chooseLaneCount(
+                        run.spec().submission().steps(), lab.nodes().countMinCores(layout)));
+    }
+
+    private Map<String, MainDecision> decideAdmissions(SchedulerSnapshot snapshot) {
+        List<MainRequest> queue = lab.store().listQueue().stream()
+                .map(run -> run.spec().createRequest())
+                .toList();
+        if (queue.isEmpty()) {
+            return Map.of();
+        }
+        long runCount = lab.store().listRunsOnAgents().count();
+        if (runCount < 2L * snapshot.countMaxRuns() + MAX_RUNS_BEYOND_CAPACITY) {
+            return snapshot.decideAdmissions(listAdmittedRuns(), queue);
+        }
+        MainDecision atLimit = new MainDecision.Waiting(
+                "the coordinator already holds " + runCount + " runs that have started and not finished");
+        return queue.stream().collect(Collectors.toMap(MainRequest::runId, _ -> atLimit));
+    }
+
+    /** Lists the running runs that may still need a task, in the order of their admission. */
+    private List<MainRequest> listAdmittedRuns() {
+        return lab.store()
+                .listRuns(RunState.RUNNING)
+                .filter(run -> lab.tasks()
+                        .getStore()
+                        .findRun(run.getId())
+                        .map(ScheduledRun::outcome)
+                        .isEmpty())
+                .sorted(Comparator.comparing(
+                        run -> Objects.requireNonNull(run.allocation()).startedAt()))
+                .map(run -> run.spec().createRequest())
+                .toList();
+    }
+
+    /** The tasks' records are deleted once their run has finished. */
+    private void recordShares() {
+        lab.store()
+                .listRuns(RunState.RUNNING)
+                .toList()
+                .forEach(run -> lab.nodes()
+                        .findLatestShares(run)
+                        .filter(shares -> !shares.equals(run.listShares()))
+                        .ifPresent(shares -> lab.store().updateRun(run.getId(), stored -> stored.withShares(shares))));
+    }
+
+    private double getTimeShare(String runId) {
+        return lab.tasks()
+                .getSnapshot()
+                .findActivity(runId)
+                .filter(_ -> lab.nodes().isWitnessAvailable())
+                .map(RunActivity::timeShare)
+                .orElse(0.0);
     }
 
     private void startWorkers() {

@@ -8,6 +8,7 @@ import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.RunResult;
 import dev.effectcert.coordinator.SharedJudge;
 import dev.effectcert.coordinator.StaleEpochException;
+import dev.effectcert.coordinator.task.RunActivity;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.gateway.StepTokens;
 import dev.effectcert.lab.agent.RunDirectories;
@@ -29,8 +30,10 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +69,11 @@ final class RunWorker {
 
     @Nullable
     String getProblem() {
-        return problem != null ? problem : taskProblem;
+        return Stream.of(problem, taskProblem)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .or(() -> lab.tasks().getSnapshot().findActivity(spec.runId()).map(RunActivity::waitReason))
+                .orElse(null);
     }
 
     /** Returns when the run is finished or the epoch has ended. */
@@ -126,7 +133,7 @@ final class RunWorker {
                 || failure instanceof UncheckedIOException;
     }
 
-    /** Frees the run's agents. Returns false for a run with a verdict, which must still get its files. */
+    /** Returns false for a run with a verdict, which must still get its files. */
     private boolean rejectRun(String cause) {
         if (lab.store().getRun(spec.runId()).completion() != null
                 || lab.coordinator().registry().getVerdict(spec.runId()).isPresent()) {
@@ -211,7 +218,8 @@ final class RunWorker {
                         spec.submission().seed(),
                         build.manifest(),
                         RunPlans.upgradeProfile(lab.store().getProfile(spec.profileDigest())),
-                        allocation.shares().size(),
+                        // The scheduler chooses the agents of each task.
+                        /* agentCount= */ 1,
                         allocation.laneCount(),
                         config.shards().size())
                 .withUpgradeFrom(lab.builds()

@@ -5,6 +5,7 @@ import dev.effectcert.agent.AgentLimits;
 import dev.effectcert.agent.AgentServer;
 import dev.effectcert.coordinator.task.Capacity;
 import dev.effectcert.lab.agent.RunDirectories;
+import dev.effectcert.lab.agent.SpareHostMeter;
 import dev.effectcert.lab.config.LabFile;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.control.AgentAnnouncements;
@@ -16,6 +17,7 @@ import dev.effectcert.lab.node.NodeEndpoints;
 import dev.effectcert.lab.node.NodeHealth;
 import dev.effectcert.lab.receipt.ReceiptDirectory;
 import dev.effectcert.lab.store.ArchiveStore;
+import dev.effectcert.supervisor.Machine;
 import dev.effectcert.supervisor.sandbox.Isolation;
 import dev.effectcert.transport.Credentials;
 import dev.effectcert.transport.JsonClient;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +37,6 @@ public final class AgentDaemon {
     private static final Logger LOG = LoggerFactory.getLogger(AgentDaemon.class);
     private static final int EVENT_LOOP_COUNT = 8;
     private static final int DEFAULT_HOSTS_PER_CORE = 8;
-    private static final long DEFAULT_MEMORY_BYTES_PER_HOST = 256 << 20;
     private static final int DEFAULT_CORES_PER_RUN = 4;
 
     private AgentDaemon() {}
@@ -58,7 +60,8 @@ public final class AgentDaemon {
                         lab.config().resolveListenAddress(node.address()),
                         runs.getRunsDirectory(),
                         isolation,
-                        new AgentLimits(node.maxCellsPerRun(), capacity.hosts(), capacity.runs()),
+                        new AgentLimits(
+                                node.maxCellsPerRun(), capacity.hosts(), capacity.runs(), createSpareHostMeter(node)),
                         runs::listInstalledFiles);
                 WitnessProbes probes = new WitnessProbes(new JsonClient(vertx, credentials), lab.config());
                 AgentAnnouncements _ = new AgentAnnouncements(new JsonClient(vertx, credentials), lab.config(), node);
@@ -93,6 +96,13 @@ public final class AgentDaemon {
                 harnessVersion);
     }
 
+    /** A configured {@code maxHosts} may stand for a limit that this process cannot measure, so it counts every host. */
+    private static IntSupplier createSpareHostMeter(NodeConfig.Agent node) {
+        return node.maxHosts() == null
+                ? new SpareHostMeter(Machine.CURRENT, FileDescriptors.measureProcess())
+                : () -> 0;
+    }
+
     private static Capacity chooseCapacity(NodeConfig.Agent node) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         long memoryBytes = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
@@ -102,7 +112,7 @@ public final class AgentDaemon {
                         node.maxHosts(),
                         Math.min(
                                 Math.clamp(
-                                        memoryBytes / DEFAULT_MEMORY_BYTES_PER_HOST,
+                                        memoryBytes / SpareHostMeter.MEMORY_BYTES_PER_HOST,
                                         1,
                                         coreCount * DEFAULT_HOSTS_PER_CORE),
                                 FileDescriptors.measureProcess().computeMaxHosts())),

@@ -2,6 +2,10 @@ package dev.effectcert.lab.queue;
 
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.estimate.RunEstimate;
+import dev.effectcert.coordinator.task.MainDecision;
+import dev.effectcert.coordinator.task.MainLayout;
+import dev.effectcert.coordinator.task.MainRequest;
+import dev.effectcert.coordinator.task.SchedulerSnapshot;
 import dev.effectcert.lab.api.Estimate;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,13 +21,13 @@ import java.util.Queue;
 import java.util.stream.Collectors;
 
 /**
- * Predicts when runs start and end, by simulating their admission. A run is expected to last as long as the last finished one
+ * Predicts when runs start and end, by asking the scheduler what it would admit as runs end. A run is expected to last as long as the last finished one
  * with its profile and engine, or else as estimated at its submission. Add the finished runs first, oldest first. Confined to one thread.
  */
 public final class QueueForecast {
     private static final Instant UNKNOWN_END = Instant.MAX;
 
-    private record Reservation(AgentPool.Admission admission, Instant end) {}
+    private record RunEnd(String runId, Instant time) {}
 
     private record EngineKey(String profileDigest, String team, String engine) {
         EngineKey(RunSpec spec) {
@@ -36,7 +40,7 @@ public final class QueueForecast {
 
     private final Instant now;
     private final Map<EngineKey, Duration> durationsByEngine = new HashMap<>();
-    private final Queue<Reservation> reservations = new PriorityQueue<>(Comparator.comparing(Reservation::end));
+    private final Queue<RunEnd> ends = new PriorityQueue<>(Comparator.comparing(RunEnd::time));
     private final Map<String, Estimate> estimates = new HashMap<>();
 
     public QueueForecast(Instant now) {
@@ -54,32 +58,45 @@ public final class QueueForecast {
     }
 
     public void addRunningRun(RunRecord run, RunProgress progress) {
-        Allocation allocation = Objects.requireNonNull(run.allocation());
-        Instant start = allocation.startedAt();
+        Instant start = Objects.requireNonNull(run.allocation()).startedAt();
         Optional<Instant> end = findRemainingTime(progress)
                 .map(now::plus)
                 .or(() -> findDuration(run.spec()).map(start::plus));
-        reserveAgents(new AgentPool.Admission(run.spec(), allocation), start, end);
+        addEstimate(run.getId(), start, end);
     }
 
-    /** Returns the estimates by run id, without those of runs that wait for one of unknown duration. Call it once. */
-    public Map<String, Estimate> estimateRuns(List<RunRecord> orderedQueue, AgentPool pool) {
+    /**
+     * Returns the estimates by run id, without those of runs that wait for one of unknown duration, or for agents. Call it once.
+     *
+     * @param admittedRuns as in {@link SchedulerSnapshot#decideAdmissions}
+     */
+    public Map<String, Estimate> estimateRuns(
+            List<RunRecord> orderedQueue, List<MainRequest> admittedRuns, SchedulerSnapshot snapshot) {
         List<RunSpec> queue = orderedQueue.stream()
                 .map(RunRecord::spec)
-                .filter(spec -> pool.fitsWhenIdle(spec.groupSizes()))
+                .filter(spec -> snapshot.describeShortage(spec.createRequest()).isEmpty())
                 .collect(Collectors.toCollection(ArrayList::new));
+        List<MainRequest> running = new ArrayList<>(admittedRuns);
+        SchedulerSnapshot expected = snapshot;
         Instant start = now;
         while (!queue.isEmpty() && !start.equals(UNKNOWN_END)) {
-            Optional<AgentPool.Admission> next = pool.withAdmissions(
-                            reservations.stream().map(Reservation::admission).toList())
-                    .findNext(queue);
-            if (next.isPresent()) {
-                RunSpec spec = next.get().spec();
-                queue.remove(spec);
-                reserveAgents(next.get(), start, findDuration(spec).map(start::plus));
-            } else {
-                start = selectLater(start, reservations.remove().end());
+            Map<String, MainDecision> decisions = expected.decideAdmissions(
+                    running, queue.stream().map(RunSpec::createRequest).toList());
+            for (RunSpec spec : List.copyOf(queue)) {
+                if (decisions.get(spec.runId()) instanceof MainDecision.Placed(MainLayout layout)) {
+                    queue.remove(spec);
+                    running.add(layout.request());
+                    expected = expected.withLayout(layout);
+                    addEstimate(spec.runId(), start, findDuration(spec).map(start::plus));
+                }
             }
+            RunEnd end = ends.poll();
+            if (end == null) {
+                break;
+            }
+            start = selectLater(start, end.time());
+            running.removeIf(request -> request.runId().equals(end.runId()));
+            expected = expected.withoutLayout(end.runId());
         }
         return estimates;
     }
@@ -101,8 +118,8 @@ public final class QueueForecast {
                 .or(() -> Optional.ofNullable(spec.estimate()).map(RunEstimate::duration));
     }
 
-    private void reserveAgents(AgentPool.Admission admission, Instant start, Optional<Instant> end) {
-        reservations.add(new Reservation(admission, end.orElse(UNKNOWN_END)));
-        estimates.put(admission.spec().runId(), new Estimate(start, end.orElse(null)));
+    private void addEstimate(String runId, Instant start, Optional<Instant> end) {
+        ends.add(new RunEnd(runId, end.orElse(UNKNOWN_END)));
+        estimates.put(runId, new Estimate(start, end.orElse(null)));
     }
 }

@@ -82,6 +82,21 @@ public record RunRecord(
                 : this;
     }
 
+    /** Has no effect on a run that is not running. */
+    public RunRecord withShares(List<Allocation.Share> shares) {
+        return allocation != null && getState() == RunState.RUNNING
+                ? new RunRecord(
+                        spec,
+                        new Allocation(allocation.startedAt(), shares, allocation.laneCount()),
+                        cancelRequested,
+                        archives,
+                        completion,
+                        rejection,
+                        rolledBack,
+                        cancelledBy)
+                : this;
+    }
+
     /** Returns whether the registry may already hold a verdict that this record lacks. The evidence is recorded just before it. */
     public boolean isBeingPublished() {
         return getState() == RunState.RUNNING && archives.evidence() != null;
@@ -94,7 +109,7 @@ public record RunRecord(
                 : new RunRecord(spec, allocation, true, archives, completion, rejection, rolledBack, team);
     }
 
-    /** Cancels a run that has no verdict, and frees its allocation. */
+    /** Cancels a run that has no verdict. */
     public RunRecord withRejection(String cause) {
         return new RunRecord(spec, null, true, archives, null, cause, rolledBack, cancelledBy);
     }

@@ -2,7 +2,7 @@ package dev.effectcert.lab.queue;
 
 import dev.effectcert.coordinator.RunSizes;
 import dev.effectcert.coordinator.estimate.RunEstimate;
-import dev.effectcert.coordinator.task.MainPool;
+import dev.effectcert.coordinator.task.MainRequest;
 import dev.effectcert.lab.api.Submission;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,8 +48,10 @@ public record RunSpec(
                 && estimate.coreHours() <= MAX_SMALL_CORE_HOURS;
     }
 
-    MainPool.Request createRequest() {
-        return new MainPool.Request(groupSizes, isSmall());
+    /** Assumes that the engine has services, which at worst costs one more agent until the run is submitted to the scheduler. */
+    public MainRequest createRequest() {
+        return new MainRequest(
+                runId, groupSizes, 1, !RunSizes.isSmall(submission.steps()), isSmall(), /* hasServices= */ true);
     }
 
     /** The id is derived, so that a successor that repeats a step does not queue a second rerun. */

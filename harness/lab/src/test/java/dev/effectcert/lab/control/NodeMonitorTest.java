@@ -59,10 +59,11 @@ class NodeMonitorTest extends RegistryFixture {
             assertThat(monitor.listNodes())
                     .filteredOn(node -> node.name().equals("cells"))
                     .extracting(NodeStatus::used)
-                    .containsExactly(new Capacity(0, 1));
+                    .containsExactly(Capacity.ZERO);
             assertThat(monitor.listAgentsWithoutMainWork())
-                    .as("a share without hosts is that of the services")
-                    .isEmpty();
+                    .as("the shares of a record reserve nothing")
+                    .containsExactly("cells");
+            assertThat(monitor.countHostsByAgent(runs.getRun("run"))).isEmpty();
             assertThat(monitor.getMaximumPool().describeShortage(List.of(1)))
                     .as("while the agent is down")
                     .get()

@@ -2,12 +2,12 @@ package dev.effectcert.lab.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.effectcert.coordinator.task.Capacity;
+import dev.effectcert.coordinator.task.MainDecision;
+import dev.effectcert.coordinator.task.MainRequest;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.RunState;
 import dev.effectcert.lab.api.Submission;
 import dev.effectcert.lab.queue.RunArchives.Archive;
-import dev.effectcert.transport.Address;
 import dev.effectcert.verdict.Outcome;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
@@ -57,23 +56,6 @@ class FairQueueTest {
         assertThat(admitRuns(16)).containsExactly("b1");
     }
 
-    @Test
-    void shouldSpreadGroupsOverTheFewestAgentsWithRoom() {
-        queueRun("a1", 5);
-        AgentPool pool = new AgentPool(List.of(
-                createAgent("small", 8, Capacity.ZERO),
-                createAgent("also-small", 9, Capacity.ZERO),
-                createAgent("medium", 24, new Capacity(8, 1)),
-                createAgent("large", 32, Capacity.ZERO),
-                createAgent("at-run-limit", 100, new Capacity(8, 4))));
-        assertThat(pool.findNext(List.of(runs.getFirst().spec()))
-                        .orElseThrow()
-                        .allocation()
-                        .shares())
-                .extracting(share -> share.agent() + "=" + share.hosts())
-                .containsExactly("large=24", "medium=16");
-    }
-
     /** The first letter of {@code runId} is the team. */
     private void queueRun(String runId, int groupCount) {
         Submission submission =
@@ -95,26 +77,26 @@ class FairQueueTest {
     }
 
     private List<String> admitRuns(int maxHosts) {
+        List<MainRequest> running = runs.stream()
+                .filter(run -> run.getState() == RunState.RUNNING)
+                .map(run -> run.spec().createRequest())
+                .toList();
+        List<MainRequest> queue = FairQueue.orderQueue(runs, lastStartsByTeam).stream()
+                .map(run -> run.spec().createRequest())
+                .toList();
         List<String> admitted = new ArrayList<>();
-        while (true) {
-            int usedHosts = runs.stream()
-                    .filter(run -> run.getState() == RunState.RUNNING)
-                    .mapToInt(run -> run.spec().submission().hosts())
-                    .sum();
-            AgentPool pool = new AgentPool(List.of(createAgent("agent", maxHosts, new Capacity(usedHosts, 0))));
-            Optional<RunRecord> next = pool.findNext(FairQueue.orderQueue(runs, lastStartsByTeam).stream()
-                            .map(RunRecord::spec)
-                            .toList())
-                    .flatMap(admission -> runs.stream()
-                            .filter(run -> run.spec().equals(admission.spec()))
-                            .findFirst());
-            if (next.isEmpty()) {
-                return admitted;
-            }
-            runs.set(runs.indexOf(next.get()), next.get().withAllocation(new Allocation(advanceClock(), List.of(), 1)));
-            lastStartsByTeam.put(next.get().getTeam(), advanceClock());
-            admitted.add(next.get().getId());
-        }
+        TestSnapshots.createIdleAgent(maxHosts, 4)
+                .decideAdmissions(running, queue)
+                .forEach((runId, decision) -> {
+                    if (decision instanceof MainDecision.Placed) {
+                        runs.replaceAll(run -> run.getId().equals(runId)
+                                ? run.withAllocation(new Allocation(advanceClock(), List.of(), 1))
+                                : run);
+                        lastStartsByTeam.put(runId.substring(0, 1), advanceClock());
+                        admitted.add(runId);
+                    }
+                });
+        return admitted;
     }
 
     private void finishRun(String runId) {
@@ -124,10 +106,5 @@ class FairQueueTest {
 
     private Instant advanceClock() {
         return Instant.ofEpochSecond(clockSeconds++);
-    }
-
-    private static AgentPool.Agent createAgent(String name, int maxHosts, Capacity used) {
-        return new AgentPool.Agent(name, Address.ofLoopback(maxHosts), 8, new Capacity(maxHosts, 4))
-                .withUsage(used, Capacity.ZERO);
     }
 }

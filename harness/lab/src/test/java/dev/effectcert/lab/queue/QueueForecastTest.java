@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.effectcert.coordinator.RunProgress;
 import dev.effectcert.coordinator.estimate.RunEstimate;
-import dev.effectcert.coordinator.task.Capacity;
+import dev.effectcert.coordinator.task.MainRequest;
 import dev.effectcert.lab.api.Completion;
 import dev.effectcert.lab.api.Estimate;
 import dev.effectcert.lab.api.Submission;
 import dev.effectcert.protocol.Json;
-import dev.effectcert.transport.Address;
 import dev.effectcert.verdict.Outcome;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,15 +21,14 @@ import org.junit.jupiter.api.Test;
 
 /** All runs have one profile, and those of team e an estimate of 70 s. The first letter of a run id is its team, and the forecast is made at second 100. */
 class QueueForecastTest {
-    private static final Address ADDRESS = Address.ofLoopback(1);
-
+    private final List<MainRequest> admittedRuns = new ArrayList<>();
     private final QueueForecast forecast = new QueueForecast(Instant.ofEpochSecond(100));
 
     @Test
     void shouldStartEachRunWhenTheEarliestReservationEnds() {
         addFinishedRun("b0", 150, null);
-        forecast.addRunningRun(createStartedRun("a1"), createProgress("quiet", "quietRemaining", 300));
-        forecast.addRunningRun(createStartedRun("b1"), createProgress("quiet", "quietRemaining", 50));
+        addRunningRun("a1", createProgress("quiet", "quietRemaining", 300));
+        addRunningRun("b1", createProgress("quiet", "quietRemaining", 50));
 
         assertThat(predictSeconds(2, "b2", "b3", "b4")).containsExactly(150L, 300L, 400L);
     }
@@ -46,8 +45,8 @@ class QueueForecastTest {
     @Test
     void shouldPreferTheEstimateOfARunToTheDurationOfAnEarlierOne() {
         addFinishedRun("a1", 500, null);
-        forecast.addRunningRun(createStartedRun("a2"), createProgress("load", "remaining", 10));
-        forecast.addRunningRun(createStartedRun("a3"), createProgress("load", "remaining", 600));
+        addRunningRun("a2", createProgress("load", "remaining", 10));
+        addRunningRun("a3", createProgress("load", "remaining", 600));
 
         assertThat(predictSeconds(2, "a4", "a5")).containsExactly(110L, 610L);
     }
@@ -55,14 +54,14 @@ class QueueForecastTest {
     @Test
     void shouldPredictNoStartInThePastBehindAnOverdueRun() {
         addFinishedRun("a1", 10, null);
-        forecast.addRunningRun(createStartedRun("a2"), RunProgress.STARTING);
+        addRunningRun("a2", RunProgress.STARTING);
 
         assertThat(predictSeconds(1, "a3")).containsExactly(100L);
     }
 
     @Test
     void shouldPredictNothingBehindRunsOfUnknownDuration() {
-        forecast.addRunningRun(createStartedRun("a1"), RunProgress.STARTING);
+        addRunningRun("a1", RunProgress.STARTING);
 
         assertThat(predictSeconds(2, "a2", "a3")).containsExactly(100L);
     }
@@ -74,21 +73,26 @@ class QueueForecastTest {
 
     @Test
     void shouldPredictThatASmallRunOvertakesALargeOne() {
-        Stream.of("a1", "a2", "a3")
-                .forEach(runId ->
-                        forecast.addRunningRun(createStartedRun(runId), createProgress("load", "remaining", 600)));
+        Stream.of("a1", "a2", "a3").forEach(runId -> addRunningRun(runId, createProgress("load", "remaining", 600)));
 
         assertThat(predictSeconds(4, "a4", "e1", "e2")).containsExactly(700L, 100L, 170L);
     }
 
     private List<Long> predictSeconds(int maxRuns, String... runIds) {
-        AgentPool pool = new AgentPool(List.of(new AgentPool.Agent("agent", ADDRESS, 8, new Capacity(100, maxRuns))));
         Map<String, Estimate> estimates = forecast.estimateRuns(
-                Stream.of(runIds).map(QueueForecastTest::createQueuedRun).toList(), pool);
+                Stream.of(runIds).map(QueueForecastTest::createQueuedRun).toList(),
+                admittedRuns,
+                TestSnapshots.createIdleAgent(100, maxRuns));
         return Stream.of(runIds)
                 .filter(estimates::containsKey)
                 .map(runId -> estimates.get(runId).start().getEpochSecond())
                 .toList();
+    }
+
+    private void addRunningRun(String runId, RunProgress progress) {
+        RunRecord run = createStartedRun(runId);
+        admittedRuns.add(run.spec().createRequest());
+        forecast.addRunningRun(run, progress);
     }
 
     private void addFinishedRun(String runId, long durationSeconds, String abortCause) {
@@ -115,8 +119,7 @@ class QueueForecastTest {
     }
 
     private static RunRecord createStartedRun(String runId) {
-        return createQueuedRun(runId)
-                .withAllocation(new Allocation(Instant.EPOCH, List.of(new Allocation.Share("agent", ADDRESS, 8)), 1));
+        return createQueuedRun(runId).withAllocation(new Allocation(Instant.EPOCH, List.of(), 1));
     }
 
     private static RunRecord createQueuedRun(String runId) {

@@ -7,12 +7,23 @@ package dev.effectcert.agent.api.task;
  * @param maxTaskCount how many cells fit, those in their quiet window included
  * @param maxHostCount how many hosts all its main tasks may have
  * @param slotCountBesideLoad how many cells can work at once beside a load, or 0 if the processors have no room for both
+ * @param spareHostCount how many further hosts fit its memory now. That many may start in place of hosts that are in their quiet window
  */
 public record AgentCapacity(
-        int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount, int slotCountBesideLoad) {
+        int slotCount,
+        int maxTaskCount,
+        int maxHostCount,
+        int maxMainTaskCount,
+        int slotCountBesideLoad,
+        int spareHostCount) {
     // Cells mostly wait for leases to expire.
     private static final int DEFAULT_CELLS_PER_CORE = 8;
     private static final int DEFAULT_MAX_CELLS = 256;
+
+    public AgentCapacity(
+            int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount, int slotCountBesideLoad) {
+        this(slotCount, maxTaskCount, maxHostCount, maxMainTaskCount, slotCountBesideLoad, 0);
+    }
 
     public AgentCapacity(int slotCount, int maxTaskCount, int maxHostCount, int maxMainTaskCount) {
         this(slotCount, maxTaskCount, maxHostCount, maxMainTaskCount, 0);
@@ -28,6 +39,6 @@ public record AgentCapacity(
     }
 
     public AgentCapacity withMaxHostCount(int count) {
-        return new AgentCapacity(slotCount, maxTaskCount, count, maxMainTaskCount, slotCountBesideLoad);
+        return new AgentCapacity(slotCount, maxTaskCount, count, maxMainTaskCount, slotCountBesideLoad, spareHostCount);
     }
 }

@@ -1,20 +1,14 @@
 package dev.effectcert.coordinator.task.simulation;
 
-import dev.effectcert.coordinator.task.Capacity;
-import dev.effectcert.coordinator.task.HostPlacement;
-import dev.effectcert.coordinator.task.MainPool;
 import dev.effectcert.coordinator.task.TaskRecord;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Uneven runs of different teams that arrive within a minute, and a fifth as many small runs, one in each of the following minutes. They are admitted by the
- * production {@link MainPool}. At the peak an agent and the coordinator crash, and the registry pauses, as when its leader is lost.
+ * Uneven runs of different teams that arrive within a minute, and a fifth as many small runs, one in each of the following minutes. They are admitted by a
+ * {@link SimulatedQueue}. At the peak an agent and the coordinator crash, and the registry pauses, as when its leader is lost.
  */
 final class DeadlineDay {
     private static final long SECOND_NS = World.SECOND_NS;
@@ -24,6 +18,7 @@ final class DeadlineDay {
     /**
      * Times are in seconds. A wait for cells is a time in which a run has queued items and no working cell.
      *
+     * @param maxPlacementDelay the longest time from the admission of a run to its first task
      * @param utilization the mean load of the agents' processors while a run or an item waits
      * @param fairness the mean of Jain's index over the working cells of the runs whose items wait; 1 if all have equally many
      */
@@ -31,9 +26,11 @@ final class DeadlineDay {
             double utilization,
             double fairness,
             double maxStartDelay,
+            double maxPlacementDelay,
             double maxCellWait,
             double maxSmallStartDelay,
             double maxSmallDuration,
+            double meanDuration,
             double duration,
             double certificationsPerCoreHour) {}
 
@@ -41,7 +38,6 @@ final class DeadlineDay {
         final SimulatedEngine engine;
         final int itemCount;
         final double arrivalTime;
-        List<MainPool.Share> shares;
         double startTime = Double.NaN;
         double endTime = Double.NaN;
         int cellWait;
@@ -57,13 +53,14 @@ final class DeadlineDay {
     final Simulation simulation;
     private final World world;
     private final List<Run> runs = new ArrayList<>();
-    private final List<Run> queue = new ArrayList<>();
+    private final SimulatedQueue queue;
     private final List<Double> loads = new ArrayList<>();
     private final List<Double> fairnessIndexes = new ArrayList<>();
 
     DeadlineDay(long seed, int agentCount, int runCount) {
         simulation = new Simulation(seed, agentCount, null, /* modelsProcessors= */ true);
         world = simulation.world;
+        queue = new SimulatedQueue(simulation);
         for (int index = 0; index < runCount; index++) {
             double slowdown = world.random.nextDouble(1, 4);
             Workload workload = switch (index % 10) {
@@ -85,7 +82,6 @@ final class DeadlineDay {
     Result runToEnd() {
         while (getTime() < MAX_SECONDS && runs.stream().anyMatch(run -> Double.isNaN(run.endTime))) {
             world.runUntil(world.nowNs + SECOND_NS);
-            admitRuns();
             takeSample();
         }
         List<Run> smallRuns =
@@ -98,9 +94,12 @@ final class DeadlineDay {
                 computeMean(loads),
                 computeMean(fairnessIndexes),
                 findMax(runs, run -> run.startTime - run.arrivalTime),
+                findMax(runs, run -> run.startTime - (double) queue.getAdmissionNs(run.engine.runId()) / SECOND_NS),
                 findMax(runs, run -> run.maxCellWait),
                 findMax(smallRuns, run -> run.startTime - run.arrivalTime),
                 findMax(smallRuns, run -> run.endTime - run.arrivalTime),
+                computeMean(
+                        runs.stream().map(run -> run.endTime - run.arrivalTime).toList()),
                 duration,
                 certificationCount / (duration / 3600 * simulation.agents.size() * SimulatedMachine.CORE_COUNT));
     }
@@ -113,72 +112,7 @@ final class DeadlineDay {
                 new SimulatedEngine("run-" + runs.size(), kind, 1, batchesPerTrace, "trace-1/0", workload),
                 arrivalTime);
         runs.add(run);
-        world.scheduleAction((long) (arrivalTime * SECOND_NS), () -> queue.add(run));
-    }
-
-    private void admitRuns() {
-        while (!queue.isEmpty()) {
-            MainPool.Admission next = createPool()
-                    .findNext(queue.stream()
-                            .map(run -> run.engine.workload())
-                            .map(workload -> new MainPool.Request(workload.groupSizes(), workload.isSmall()))
-                            .toList())
-                    .orElse(null);
-            if (next == null) {
-                return;
-            }
-            Run run = queue.remove(next.queueIndex());
-            run.shares = next.shares();
-            simulation.addRun(run.engine.withMachineCount(run.shares.size()), "team-of-" + run.engine.runId(), 0);
-        }
-    }
-
-    /** As in a lab, a run counts on the agents of its admission until it ends, and its hosts until its main task does. They count where they are only while one of those agents is down. */
-    private MainPool createPool() {
-        Map<String, MainPool.Machine> machines = new LinkedHashMap<>();
-        simulation.agents.forEach((name, agent) -> {
-            if (agent.process.isAlive) {
-                machines.put(name, new MainPool.Machine(name, SimulatedMachine.MAIN_CAPACITY));
-            }
-        });
-        for (Run run : runs) {
-            if (run.shares != null && Double.isNaN(run.endTime)) {
-                Map<String, Capacity> usages = new HashMap<>();
-                run.shares.forEach(share -> usages.put(share.address(), new Capacity(0, 1)));
-                listHosts(run)
-                        .forEach(share ->
-                                usages.merge(share.address(), new Capacity(share.hostCount(), 0), Capacity::plus));
-                usages.forEach((name, usage) -> machines.computeIfPresent(
-                        name,
-                        (_, machine) ->
-                                machine.withRun(usage, run.engine.workload().isSmall())));
-            }
-        }
-        return new MainPool(List.copyOf(machines.values()));
-    }
-
-    private List<MainPool.Share> listHosts(Run run) {
-        TaskRecord task = listTasks(run).stream()
-                .filter(TaskRecord::hasMainWork)
-                .reduce((_, last) -> last)
-                .orElse(null);
-        if (task == null
-                || (task.holdsLease()
-                        && run.shares.stream()
-                                .allMatch(share -> simulation.agents.get(share.address()).process.isAlive))) {
-            return run.shares;
-        }
-        List<MainPool.Share> shares = new ArrayList<>();
-        for (int index = 0; task.holdsLease() && index < task.members().size(); index++) {
-            shares.add(new MainPool.Share(
-                    task.members().get(index).agent(),
-                    HostPlacement.countHosts(
-                            run.engine.workload().groupSizes(),
-                            index,
-                            task.members().size(),
-                            task.hasServiceAgent())));
-        }
-        return shares;
+        queue.addRun(run.engine, "team-of-" + run.engine.runId(), (long) (arrivalTime * SECOND_NS));
     }
 
     private void takeSample() {
@@ -207,7 +141,7 @@ final class DeadlineDay {
                 cellCounts.add(cellCount);
             }
         }
-        if (!queue.isEmpty() || !cellCounts.isEmpty()) {
+        if (queue.countQueuedRuns() > 0 || !cellCounts.isEmpty()) {
             loads.add(computeMean(simulation.agents.values().stream()
                     .map(agent -> agent.machine.measureLoad())
                     .toList()));
@@ -220,7 +154,7 @@ final class DeadlineDay {
         if (Boolean.getBoolean("simulation.trace") && (int) getTime() % 30 == 0) {
             System.out.printf(
                     "%4.0f s: %d queued, load %.2f, cells %s%n",
-                    getTime(), queue.size(), loads.isEmpty() ? 0 : loads.getLast(), cellCounts);
+                    getTime(), queue.countQueuedRuns(), loads.isEmpty() ? 0 : loads.getLast(), cellCounts);
         }
     }
 

@@ -25,6 +25,7 @@ class DeadlineDayTest {
             softly.assertThat(result.maxStartDelay())
                     .as("a large run must queue")
                     .isGreaterThan(60);
+            softly.assertThat(result.maxPlacementDelay()).isLessThan(10);
             softly.assertThat(result.maxSmallStartDelay()).isLessThan(10);
             softly.assertThat(result.utilization()).isGreaterThan(0.7);
             softly.assertThat(result.fairness()).isGreaterThan(0.85);

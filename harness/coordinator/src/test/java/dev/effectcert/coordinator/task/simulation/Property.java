@@ -15,6 +15,10 @@ enum Property {
     VIOLATION_KEPT,
     SEALED_WORK_NOT_REPEATED,
     MAIN_WORK_ISOLATED,
+    /** No agent has more main tasks or hosts than it offers. */
+    CAPACITY_RESPECTED,
+    /** A run that needs a main task says why it has none. Without a working cell, it uses none of its time limit meanwhile. */
+    WAIT_EXPLAINED,
     /** A sealed main task has started each workflow of its load once, and those with a fault on the planned member. */
     WORKFLOWS_STARTED_ONCE,
     /** Once the faults end, every run gets a verdict and every deployment is stopped. */

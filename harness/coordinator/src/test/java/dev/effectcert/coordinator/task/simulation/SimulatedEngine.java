@@ -33,10 +33,6 @@ record SimulatedEngine(
         this(runId, kind, machineCount, batchesPerTrace, defectiveItemId, Workload.createMinimal(machineCount));
     }
 
-    SimulatedEngine withMachineCount(int count) {
-        return new SimulatedEngine(runId, kind, count, batchesPerTrace, defectiveItemId, workload);
-    }
-
     static SimulatedEngine drawEngine(World world, String runId, int maxMachineCount, int batchesPerTrace) {
         return new SimulatedEngine(
                 runId,

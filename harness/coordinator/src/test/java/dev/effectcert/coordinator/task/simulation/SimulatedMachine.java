@@ -16,6 +16,7 @@ final class SimulatedMachine implements Machine {
     private static final long MEMORY_MIB = 32 << 10;
     private static final long MIB_PER_CELL = 400;
     private static final long MIB_PER_HOST = 120;
+    private static final long BUDGETED_MIB_PER_HOST = 256;
     private static final double CORES_PER_IDLE_HOST = 0.017;
     private static final int HOSTS_PER_CELL = 3;
     private static final double CORES_PER_STARTING_CELL = 1.5;
@@ -60,7 +61,8 @@ final class SimulatedMachine implements Machine {
                 offer.cellCount(),
                 MAIN_CAPACITY.hosts(),
                 MAIN_CAPACITY.runs(),
-                offer.slotCountBesideLoad());
+                offer.slotCountBesideLoad(),
+                (int) Math.max(0, (measureAvailableBytes() >> 20) / BUDGETED_MIB_PER_HOST));
     }
 
     double measureLoad() {

@@ -93,7 +93,7 @@ final class Simulation {
         }
     }
 
-    private Optional<TaskLoop> findActiveLoop() {
+    Optional<TaskLoop> findActiveLoop() {
         return coordinators.stream()
                 .filter(coordinator -> coordinator.epoch == registry.epoch
                         && coordinator.process.isAlive
@@ -144,9 +144,11 @@ final class Simulation {
 
     /** Runs until the lab is idle, and returns the first violation of each property. */
     Map<Property, String> runToEnd() {
+        PlacementChecker checker = new PlacementChecker(world);
         long deadlineNs = faultsEndNs + RECOVERY_TIMEOUT_NS;
         while (world.nowNs < deadlineNs && !isIdle()) {
             world.runUntil(world.nowNs + World.SECOND_NS);
+            findActiveLoop().ifPresent(loop -> checker.checkPlacement(loop.getSnapshot()));
         }
         world.checkProperty(Property.LIVENESS, isIdle(), "the lab", "has a run or a deployment left");
         for (ScheduledRun run : registry.runs.values()) {

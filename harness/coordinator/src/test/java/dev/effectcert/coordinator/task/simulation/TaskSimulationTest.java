@@ -71,6 +71,23 @@ class TaskSimulationTest {
         assertThat(totals.get("tasks with a service agent")).isPositive();
     }
 
+    @Test
+    void shouldKeepEveryPropertyBehindALabsQueue() {
+        for (long seed = 0; seed < 40; seed++) {
+            Simulation simulation = new Simulation(seed, AGENT_COUNT, null);
+            SimulatedQueue queue = new SimulatedQueue(simulation);
+            for (int index = 0; index < 2 * RUN_COUNT; index++) {
+                queue.addRun(
+                        SimulatedEngine.drawEngine(simulation.world, "run-" + index, AGENT_COUNT - 1, AGENT_COUNT),
+                        "team-" + index % 2,
+                        simulation.world.drawDurationNs(0, 20));
+            }
+            simulation.addRandomFaults(3 * AGENT_COUNT, 120);
+
+            assertThat(simulation.runToEnd()).as("seed %d", seed).isEmpty();
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void shouldDetectMutation(Mutation mutation) {
