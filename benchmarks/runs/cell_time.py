@@ -8,6 +8,7 @@ import subprocess
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -16,14 +17,15 @@ TYPE_PATTERN = re.compile(r'"type":"(\w+)"')
 TASK_START_PATTERN = re.compile(r"Started task (\d+) ")
 ATTEMPT_STARTS = ("ExperimentStarted", "BatchStarted")
 PROCESS_STARTS = ("HostStarting", "ServiceStarting")
+WORK_ENDS = ("WorkflowCompleted", "WorkflowTraced")
 EVENT_TYPES = {
+    *WORK_ENDS,
     *ATTEMPT_STARTS,
     *PROCESS_STARTS,
     "ExperimentEnded",
     "ActionApplied",
     "ActionReleased",
-    "WorkflowCompleted",
-    "WorkflowTraced",
+    "WorkflowDeclared",
     "PhaseStarted",
     "Sealed",
 }
@@ -97,17 +99,17 @@ def add_attempt(totals: Totals, records: list[Record]) -> None:
 def add_gap(totals: Totals, records: list[Record]) -> None:
     """`records` span from an attempt or the start of the cell to the next attempt or the quiet phase."""
     types = {record.type for record in records}
-    start, end = records[0].seconds, records[-1].seconds
-    last_completion = max((record.seconds for record in records if record.type == "WorkflowCompleted"), default=start)
+    idle_seconds = sum(
+        later.seconds - earlier.seconds for earlier, later in pairwise(records) if earlier.type in WORK_ENDS
+    )
     if "WorkflowTraced" in types:
-        totals.seconds_by_activity["traces, and the wait for the next job"] += end - start
+        activity = "traces"
     elif "TaskStarted" in types:
-        totals.seconds_by_activity["start of the cell"] += end - start
+        activity = "start of the cell"
     else:
-        has_restart = "HostStarting" in types
-        activity = "between attempts: " + ("restarts and " if has_restart else "") + "fault-free workflows"
-        totals.seconds_by_activity[activity] += last_completion - start
-        totals.seconds_by_activity["between attempts: no job"] += end - last_completion
+        activity = "between attempts: " + ("restarts and " if "HostStarting" in types else "") + "fault-free workflows"
+    totals.seconds_by_activity[activity] += records[-1].seconds - records[0].seconds - idle_seconds
+    totals.seconds_by_activity["between attempts: no job"] += idle_seconds
 
 
 def sum_cells(cells: list[list[Record]]) -> Totals:
