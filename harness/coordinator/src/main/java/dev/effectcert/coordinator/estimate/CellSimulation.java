@@ -1,6 +1,7 @@
 package dev.effectcert.coordinator.estimate;
 
 import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.coordinator.task.ItemDurations;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +22,8 @@ final class CellSimulation {
     private final Queue<Cell> cells = new PriorityQueue<>(Comparator.comparingDouble(Cell::freeTime));
     private final Queue<Work> futureWork = new PriorityQueue<>(Comparator.comparingDouble(Work::readyTime));
     private final Queue<Work> readyWork =
-            new PriorityQueue<>(Comparator.comparingInt(work -> getPriority(work.item())));
+            new PriorityQueue<>(Comparator.comparing(work -> estimateItem(work.item()), ItemDurations.Estimate.ORDER));
     private final Set<String> followUpIds = new HashSet<>();
-    private double tracesEndTime;
     private double endTime;
     private int roundCount;
     private double roundSeconds;
@@ -36,8 +36,7 @@ final class CellSimulation {
 
     /** Adds a cell whose {@code item} has {@code restSeconds} of work left, and which can take another from {@code freeTime} on. */
     void addWorkingCell(WorkItem item, double restSeconds, double freeTime, double restagingSeconds) {
-        int laterRoundCount =
-                Math.min(PlannedDurations.countRounds(item) - 1, (int) (restSeconds / estimateRound(item)));
+        int laterRoundCount = Math.min(ItemDurations.countRounds(item) - 1, (int) (restSeconds / estimateRound(item)));
         double itemEndTime = restSeconds - laterRoundCount * estimateRound(item);
         addFollowUps(item, laterRoundCount, itemEndTime);
         cells.add(new Cell(Math.max(itemEndTime, freeTime), restagingSeconds));
@@ -71,12 +70,7 @@ final class CellSimulation {
             while (!futureWork.isEmpty() && futureWork.element().readyTime() <= time) {
                 readyWork.add(futureWork.remove());
             }
-            Work work = readyWork.remove();
-            if (time < tracesEndTime && work.item().awaitsTraces()) {
-                futureWork.add(new Work(work.item(), work.roundCount(), tracesEndTime));
-            } else {
-                runRound(work, time);
-            }
+            runRound(readyWork.remove(), time);
         }
         // The restagings are spread over all cells, so those end together.
         double meanEndTime = cells.stream()
@@ -90,7 +84,7 @@ final class CellSimulation {
     }
 
     private void addItem(WorkItem item, double readyTime) {
-        futureWork.add(new Work(item, PlannedDurations.countRounds(item), readyTime));
+        futureWork.add(new Work(item, ItemDurations.countRounds(item), readyTime));
     }
 
     private void addFollowUps(WorkItem item, int laterRoundCount, double itemEndTime) {
@@ -98,7 +92,6 @@ final class CellSimulation {
             futureWork.add(new Work(item, 1, itemEndTime));
         }
         if (item.isTrace()) {
-            tracesEndTime = Math.max(tracesEndTime, itemEndTime);
             model.listTypicalFollowUps(item).stream()
                     .filter(followUp -> followUpIds.add(followUp.id()))
                     .forEach(followUp -> addItem(followUp, itemEndTime));
@@ -110,7 +103,7 @@ final class CellSimulation {
         double seconds = estimateRound(work.item());
         roundCount++;
         roundSeconds += seconds;
-        double restagingSeconds = model.getDurations().isRestaged(work.item()) ? seconds : 0;
+        double restagingSeconds = estimateItem(work.item()).isRestaged() ? seconds : 0;
         Cell next = new Cell(Math.max(cell.freeTime(), time) + seconds, cell.restagingSeconds() + restagingSeconds);
         cells.add(next);
         endTime = Math.max(endTime, next.freeTime() + restagingSeconds);
@@ -118,10 +111,10 @@ final class CellSimulation {
     }
 
     private double estimateRound(WorkItem item) {
-        return durationRatios.applyAsDouble(item) * model.getDurations().estimateRound(item);
+        return durationRatios.applyAsDouble(item) * estimateItem(item).roundSeconds();
     }
 
-    private int getPriority(WorkItem item) {
-        return model.getDurations().getPriority(item);
+    private ItemDurations.Estimate estimateItem(WorkItem item) {
+        return model.getDurations().estimateItem(item);
     }
 }

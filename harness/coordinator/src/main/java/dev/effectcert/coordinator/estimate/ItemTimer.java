@@ -3,6 +3,7 @@ package dev.effectcert.coordinator.estimate;
 import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
+import dev.effectcert.coordinator.task.ItemDurations;
 import dev.effectcert.coordinator.task.TaskRecord;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -49,13 +50,13 @@ final class ItemTimer {
         }
     }
 
-    private final PlannedDurations durations;
+    private final ItemDurations durations;
     private final Map<TaskId, CellTimes> timesByCell = new HashMap<>();
     private final Map<ItemKind, Totals> finishedTotals = new EnumMap<>(ItemKind.class);
     private final Map<ItemKind, Double> ratios = new EnumMap<>(ItemKind.class);
     private double lastStartTime = Double.NEGATIVE_INFINITY;
 
-    ItemTimer(PlannedDurations durations) {
+    ItemTimer(ItemDurations durations) {
         this.durations = durations;
     }
 
@@ -82,7 +83,7 @@ final class ItemTimer {
         Map<ItemKind, Totals> totals = new EnumMap<>(finishedTotals);
         for (CellTimes times : timesByCell.values()) {
             if (times.isRunning) {
-                double planned = durations.estimateItem(times.lastItem);
+                double planned = durations.estimateItem(times.lastItem).workSeconds();
                 totals.merge(
                         classifyItem(times.lastItem),
                         new Totals(Math.max(planned, now - times.itemStartTime), planned, 1),
@@ -100,14 +101,18 @@ final class ItemTimer {
         CellTimes times = getTimes(cell);
         double elapsed = now - times.itemStartTime;
         return Math.max(
-                getDurationRatio(times.lastItem) * durations.estimateItem(times.lastItem) - elapsed,
+                getDurationRatio(times.lastItem)
+                                * durations.estimateItem(times.lastItem).workSeconds()
+                        - elapsed,
                 OVERDUE_SHARE * elapsed);
     }
 
     /** The restagings of the cell's earlier items are queued items already. */
     double estimateRestaging(TaskRecord cell) {
         WorkItem item = getLastItem(cell);
-        return durations.isRestaged(item) ? getDurationRatio(item) * durations.estimateRound(item) : 0;
+        return durations.estimateItem(item).isRestaged()
+                ? getDurationRatio(item) * durations.estimateItem(item).roundSeconds()
+                : 0;
     }
 
     double getLastStartTime() {
@@ -131,7 +136,9 @@ final class ItemTimer {
             doneShare *= 1 - (double) passedCount / item.experimentCount();
         }
         finishedTotals.merge(
-                classifyItem(item), new Totals(seconds, doneShare * durations.estimateItem(item), 1), Totals::plus);
+                classifyItem(item),
+                new Totals(seconds, doneShare * durations.estimateItem(item).workSeconds(), 1),
+                Totals::plus);
     }
 
     private static ItemKind classifyItem(WorkItem item) {

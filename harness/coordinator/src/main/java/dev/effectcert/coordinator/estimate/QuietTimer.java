@@ -1,6 +1,6 @@
 package dev.effectcert.coordinator.estimate;
 
-import static dev.effectcert.coordinator.estimate.PlannedDurations.toSeconds;
+import static dev.effectcert.coordinator.task.JobDurations.toSeconds;
 
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.plan.Plan;

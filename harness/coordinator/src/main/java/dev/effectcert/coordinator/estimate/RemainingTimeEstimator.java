@@ -3,6 +3,7 @@ package dev.effectcert.coordinator.estimate;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.event.Phase;
+import dev.effectcert.experiment.scheduler.JobTier;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,8 @@ public final class RemainingTimeEstimator {
         boolean isSaturated = (state.phase() == Phase.HEALING || state.phase() == Phase.SCENARIOS)
                 && state.queuedItems().stream().anyMatch(item -> item.isOrdinary() && !item.needsMachines())
                 && state.queuedItems().stream().noneMatch(WorkItem::needsMachines)
-                && !(hasRunningTrace(cells) && state.queuedItems().stream().allMatch(WorkItem::awaitsTraces));
+                && !(hasRunningTrace(cells)
+                        && state.queuedItems().stream().allMatch(item -> item.computeTier() != JobTier.RESTARTING));
         if (workingCount > slotCount || (isSaturated && now - peakTime > GROWTH_INTERVAL)) {
             measuredSeconds += interval;
             // A fall to below a half is a wrong first guess, or the arrival of other runs.
@@ -130,10 +132,7 @@ public final class RemainingTimeEstimator {
         boolean hasMainWork = state.tasks().stream().anyMatch(task -> task.hasMainWork() && task.hasRunningItem())
                 || state.queuedItems().stream().anyMatch(WorkItem::needsMachines);
         double loadWaits = hasMainWork
-                ? Math.max(
-                        0,
-                        model.getDurations().estimateLoadWaits()
-                                - (Double.isNaN(loadStartTime) ? 0 : now - loadStartTime))
+                ? Math.max(0, model.estimateLoadWaits() - (Double.isNaN(loadStartTime) ? 0 : now - loadStartTime))
                 : 0;
         // In a lab, or on a machine with room, some cells work beside the load.
         boolean worksBesideLoad = phase == Phase.LOAD

@@ -1,10 +1,12 @@
 package dev.effectcert.coordinator.estimate;
 
-import static dev.effectcert.coordinator.estimate.PlannedDurations.toSeconds;
+import static dev.effectcert.coordinator.task.JobDurations.toSeconds;
 
 import dev.effectcert.agent.api.task.AgentCapacity;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkItems;
+import dev.effectcert.coordinator.task.ItemDurations;
+import dev.effectcert.coordinator.task.JobDurations;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.plan.Plan;
@@ -43,7 +45,7 @@ public final class RunModel {
     private final Plan plan;
     private final int coreCount;
     private final ExperimentPlanner planner;
-    private final PlannedDurations durations;
+    private final ItemDurations durations;
     private final List<WorkItem> initialItems;
     private final Map<String, List<WorkItem>> followUpsByTraceId = new HashMap<>();
     private final List<WorkItem> typicalItems;
@@ -52,7 +54,7 @@ public final class RunModel {
         this.plan = plan;
         this.coreCount = coreCount;
         planner = new ExperimentPlanner(run, plan.getScenarios());
-        durations = new PlannedDurations(plan);
+        durations = new ItemDurations(JobDurations.fromPlan(plan));
         initialItems = WorkItems.fromBatches(planner.planInitialBatches());
         typicalItems = initialItems.stream()
                 .flatMap(item -> Stream.concat(
@@ -84,7 +86,7 @@ public final class RunModel {
         }
         double loadStartTime = estimateStart() + estimateRaces();
         double delivery = plan.getStepCount() / (double) estimateEffectRate();
-        double workSeconds = estimateWork(cells, initialItems, loadStartTime, delivery, durations.estimateLoadWaits());
+        double workSeconds = estimateWork(cells, initialItems, loadStartTime, delivery, estimateLoadWaits());
         double seconds = workSeconds + toSeconds(plan.getTotalQuiet()) + estimateJudging();
         double coreSeconds = plan.getProfile().hosts() * CORE_SECONDS_PER_HOST_START
                 + plan.getStepCount() / (double) EFFECTS_PER_CORE_SECOND
@@ -113,7 +115,7 @@ public final class RunModel {
                 loadStartTime + delivery + loadWaits, cells.simulateItems(queuedItems, loadStartTime + delivery));
     }
 
-    PlannedDurations getDurations() {
+    ItemDurations getDurations() {
         return durations;
     }
 
@@ -126,8 +128,10 @@ public final class RunModel {
 
     /** Returns how many cells work at once: as many as the processors carry, up to the limit on their number. */
     int estimateSlotCount() {
-        double cellSeconds =
-                typicalItems.stream().mapToDouble(durations::estimateItem).sum();
+        double cellSeconds = typicalItems.stream()
+                .map(durations::estimateItem)
+                .mapToDouble(ItemDurations.Estimate::workSeconds)
+                .sum();
         double coresPerCell = CORES_PER_WAITING_CELL + sumItemCoreSeconds() / Math.max(1, cellSeconds);
         return Math.clamp(
                 Math.round(coreCount * USABLE_CORE_SHARE / coresPerCell),
@@ -140,6 +144,11 @@ public final class RunModel {
         return plan.getWorkflows().isEmpty()
                 ? LAB_START_SECONDS
                 : LAB_START_SECONDS + plan.getProfile().hosts() * CORE_SECONDS_PER_HOST_START / coreCount;
+    }
+
+    /** Returns how long the load and its healing wait for faults to end and for their steps to be taken over. */
+    double estimateLoadWaits() {
+        return 3 * durations.getJobDurations().expiry();
     }
 
     double estimateRaces() {
@@ -165,7 +174,7 @@ public final class RunModel {
     }
 
     private int countRounds() {
-        return typicalItems.stream().mapToInt(PlannedDurations::countRounds).sum();
+        return typicalItems.stream().mapToInt(ItemDurations::countRounds).sum();
     }
 
     private int countExperiments() {

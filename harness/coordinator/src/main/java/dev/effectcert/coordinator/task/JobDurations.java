@@ -10,6 +10,7 @@ import dev.effectcert.plan.experiment.Point;
 import dev.effectcert.plan.experiment.WaitKind;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -83,8 +84,6 @@ public record JobDurations(
     }
 
     private double estimateExperiment(Experiment experiment) {
-        WaitKind waitKind = experiment.workflow().waitKind();
-        double wait = waitKind == null ? 0 : waits.getOrDefault(waitKind, 0.0);
         double setup = switch (experiment.precondition()) {
             case SETTLED_STEP -> settlementHold;
             case SECOND_WORKFLOW -> leaseBound;
@@ -92,14 +91,39 @@ public record JobDurations(
         };
         return experiment.workflow().stepCount() * SECONDS_PER_STEP
                 + setup
-                + (waitKind == WaitKind.TICK
-                        ? 3 * wait + (experiment.injections().isEmpty() ? 0 : expiry)
-                        : wait)
+                + estimateWait(experiment)
                 + experiment.injections().stream()
                         .mapToDouble(injection -> estimateHold(injection)
                                 + reaction
                                 + (injection.point().kind().isMessage() ? HEARTBEAT_SHARE * heartbeat : 0))
                         .sum();
+    }
+
+    private double estimateWait(Experiment experiment) {
+        WaitKind kind = experiment.workflow().waitKind();
+        double wait = kind == null ? 0 : waits.getOrDefault(kind, 0.0);
+        List<Injection> injections = experiment.injections();
+        boolean hasPointInWait = injections.stream()
+                .map(Injection::point)
+                .anyMatch(point -> point.equals(Point.WAIT) || point.equals(Point.WAIT_END));
+        return switch (kind) {
+            case null -> 0;
+            case SIGNAL -> hasPointInWait ? wait : 2 * reaction;
+            // A timer also postpones the timeout of a wait for a successor, which a stopping host keeps away.
+            case SHORT_TIMER, LONG_TIMER -> hasAction(injections, ActionKind.STOP_HOST) ? 2 * wait : wait;
+            case TICK -> 3 * wait + (hasPointInWait ? settlementHold : 0) + estimateFinalTicks(injections);
+        };
+    }
+
+    private double estimateFinalTicks(List<Injection> injections) {
+        if (hasAction(injections, ActionKind.CRASH_HOST) || hasAction(injections, ActionKind.CRASH_ALL_HOSTS)) {
+            return holdTimeout;
+        }
+        return injections.isEmpty() ? 0 : expiry;
+    }
+
+    private static boolean hasAction(List<Injection> injections, ActionKind action) {
+        return injections.stream().anyMatch(injection -> injection.action() == action);
     }
 
     private double estimateHold(Injection injection) {
@@ -109,13 +133,26 @@ public record JobDurations(
                 (injection.action() == ActionKind.PAUSE_RECOVERED_MEMBER ? 2 : 1) * holdTimeout;
             case NEXT_POINT -> 0;
             case BELOW_STEP_TIMEOUT -> holdBelowStepTimeout;
-            case PAST_TIMEOUTS -> point == Point.Kind.GATE ? expiry + leaseBound : leaseBound;
+            case PAST_TIMEOUTS -> estimateHoldPastTimeouts(injection);
             case AT_ONCE ->
-                point == Point.Kind.SUBMISSION || point == Point.Kind.ATTEMPT || point == Point.Kind.COMPLETION
-                        ? 0
-                        : LOST_LEASE_SHARE * (point == Point.Kind.GATE ? leaseBound : expiry);
+                switch (injection.action()) {
+                    case EXHAUST_RETRIES, CRASH_SYNCING_SERVICES -> holdTimeout;
+                    default ->
+                        point == Point.Kind.SUBMISSION || point == Point.Kind.ATTEMPT || point == Point.Kind.COMPLETION
+                                ? 0
+                                : LOST_LEASE_SHARE * (point == Point.Kind.GATE ? leaseBound : expiry);
+                };
             case SUCCESSOR_AT_GATE, SUCCESSOR_AT_EFFECT, NEXT_STEP_AT_GATE, COMPLETION ->
                 estimateWaitForSuccessor(injection.action());
+        };
+    }
+
+    private double estimateHoldPastTimeouts(Injection injection) {
+        return switch (injection.action()) {
+            case WITHHOLD_ACK, STOP_HOST_BEFORE_ACK, HOLD_RECEIVER_REQUESTS -> expiry;
+            case HOLD_STEP_ON_EVERY_HOST, OCCUPY_WORKERS, SATURATE_HOST -> holdTimeout;
+            case HOLD_STEP -> Math.max(leaseBound, settlementHold);
+            default -> injection.point().kind() == Point.Kind.GATE ? expiry + leaseBound : leaseBound;
         };
     }
 

@@ -9,9 +9,6 @@ import java.util.Optional;
 
 /** The use of one agent during one pass of the scheduler. */
 final class MachineLoad {
-    // A reserved cell idles until its run's last items, and keeps its memory meanwhile.
-    private static final int CELLS_PER_RESERVED_CELL = 8;
-
     final AgentTable.Machine machine;
 
     /** The cells that have reported their last item and can take another. */
@@ -29,7 +26,6 @@ final class MachineLoad {
     int cellCount;
     int workingCellCount;
     int drainingCellCount;
-    int reservedCellCount;
 
     MachineLoad(AgentTable.Machine machine) {
         this.machine = machine;
@@ -64,22 +60,12 @@ final class MachineLoad {
         return cellCount < machine.capacity().maxTaskCount();
     }
 
-    private boolean hasRoomForReservation() {
-        return reservedCellCount
-                < Math.min(machine.capacity().slotCount(), machine.capacity().maxTaskCount()) / CELLS_PER_RESERVED_CELL;
-    }
-
     Optional<TaskRecord> findIdleCell(RunDemand demand, WorkItem item) {
         return idleCells.stream()
                 .filter(cell -> cell.id().runId().equals(demand.run.runId())
                         && cell.getCellKind().equals(item.cellKind()))
-                .filter(cell -> cell.isReserved() ? demand.fitsReservedCell(item) : admitsItem(demand, item))
-                .max(Comparator.comparing((TaskRecord cell) -> cell.hasRestaging() == item.keepsHosts())
-                        .thenComparing(TaskRecord::isReserved));
-    }
-
-    /** Returns whether a cell that is new or not reserved may take {@code item}. */
-    boolean admitsItem(RunDemand demand, WorkItem item) {
-        return !demand.needsReservation(item) || hasRoomForReservation();
+                .filter(cell -> demand.fitsCell(item, cell.getLastItem(), hasRoomForCell()))
+                .min(Comparator.comparingInt(
+                        cell -> demand.getTier(cell.getLastItem()).computeDistance(demand.getTier(item))));
     }
 }

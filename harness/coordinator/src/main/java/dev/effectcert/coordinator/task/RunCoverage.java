@@ -11,14 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * What remains of a run, and its outcome so far. A pure function of the stored records, so every coordinator derives the same.
  *
- * @param queuedItems those that need another attempt, by priority and then in the order of the plan
+ * @param queuedItems those that need another attempt, in the order of the plan
  * @param awaitsMainWork whether no cell has begun, and the main work has not ended
  * @param outcome final once no item is queued and every task is judged
  */
@@ -78,15 +76,8 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
         if (abandonsCells) {
             queuedItems.removeIf(item -> !item.needsMachines());
         }
-        // The priority of a batch is too costly to compute for each comparison.
-        List<WorkItem> sortedItems = queuedItems.stream()
-                .collect(Collectors.groupingBy(WorkItem::priority, TreeMap::new, Collectors.toList()))
-                .values()
-                .stream()
-                .flatMap(List::stream)
-                .toList();
         // The constants are in order of precedence.
-        return new RunCoverage(sortedItems, awaitsMainWork, Collections.min(outcomes));
+        return new RunCoverage(List.copyOf(queuedItems), awaitsMainWork, Collections.min(outcomes));
     }
 
     /**

@@ -1,48 +1,90 @@
 package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.task.WorkItem;
+import dev.effectcert.coordinator.task.ItemDurations.Estimate;
 import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.JobTier;
 import dev.effectcert.plan.experiment.CellKind;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The cell items of one run during one pass of the scheduler. */
 final class RunDemand {
     // A special cell serves few items, and each further one costs a start.
     private static final int MIN_ITEMS_PER_SPECIAL_CELL = 2;
     private static final int MAX_ITEMS_PER_SPECIAL_CELL = 8;
+    private static final double MIN_WORK_PER_QUIET_TIME = 0.5;
 
     final ScheduledRun run;
 
-    /** The queued items that this pass may still place. */
-    final Deque<WorkItem> items = new ArrayDeque<>();
-
-    final Map<String, Integer> openCellCountsByKind = new HashMap<>();
     int idleCellCount;
-    int reservedCellCount;
-
     boolean hasRunningItem;
 
     /** Whether a trace is queued or running, and can still yield items of any kind. */
     boolean hasPendingTrace;
 
+    private final ItemDurations durations;
+    private final Map<String, Integer> openCellCountsByKind = new HashMap<>();
     private final Map<String, Integer> queuedCountsByKind = new HashMap<>();
+    private final CellTiers tiers = new CellTiers();
 
-    /** The queued items for ordinary cells that may restart their hosts. */
-    private int restartingItemCount;
+    /** The queued items that this pass may still place. */
+    private final LinkedList<Estimate> items = new LinkedList<>();
 
-    RunDemand(ScheduledRun run, List<WorkItem> queuedItems) {
+    /** The work of the queued items for ordinary cells. */
+    private double queuedSeconds;
+
+    /** The least work for each ordinary cell at which the run gets a further one. */
+    private double minSecondsPerCell;
+
+    RunDemand(ScheduledRun run, List<WorkItem> queuedItems, ItemDurations durations) {
         this.run = run;
+        this.durations = durations;
         for (WorkItem item : queuedItems) {
             if (!item.needsMachines()) {
-                items.add(item);
+                items.add(durations.estimateItem(item));
                 countQueuedItem(item, 1);
                 hasPendingTrace |= item.isTrace();
             }
         }
+    }
+
+    /** {@code cellItem} is the last item of the cells, whose {@code count} may be negative. */
+    void addOpenCells(WorkItem cellItem, int count) {
+        openCellCountsByKind.merge(cellItem.cellKind(), count, Integer::sum);
+        tiers.addCells(getTier(cellItem), cellItem.isOrdinary() ? count : 0);
+    }
+
+    /**
+     * Must follow the addition of the open cells. The tiers run in their order, but an item that lasts as long as the work that remains
+     * for each cell is due at once, since it would otherwise end the run alone.
+     *
+     * @param runCount the runs that compete for the machines, including this one
+     */
+    void planOrder(int runCount) {
+        // A cell idles through its quiet window, at the cost of the other runs.
+        minSecondsPerCell = durations.getJobDurations().quiet() * MIN_WORK_PER_QUIET_TIME * (runCount - 1) / runCount;
+        double secondsPerCell = queuedSeconds / Math.max(1, tiers.countCellsUpTo(JobTier.RESTAGING));
+        items.sort(Comparator.comparing(
+                        (Estimate estimate) -> estimate.isLeading() || estimate.pathSeconds() >= secondsPerCell
+                                ? JobTier.RESTARTING
+                                : estimate.tier())
+                .thenComparing(Estimate.ORDER));
+    }
+
+    Optional<WorkItem> pollItem() {
+        return Optional.ofNullable(items.poll()).map(Estimate::item);
+    }
+
+    /** Leaves out of this pass the items that fit the same cells as {@code item}. */
+    void skipItemsLike(WorkItem item) {
+        JobTier tier = getTier(item);
+        String cellKind = item.cellKind();
+        items.removeIf(other -> other.tier() == tier && other.item().cellKind().equals(cellKind));
     }
 
     void addRunningItem(WorkItem item) {
@@ -55,19 +97,42 @@ final class RunDemand {
         addRunningItem(item);
     }
 
-    /** Returns whether {@code item} would start ahead of items that its cell must then refuse. */
-    boolean needsReservation(WorkItem item) {
-        return (hasPendingTrace || restartingItemCount > 0) && item.reservesCell();
+    JobTier getTier(WorkItem item) {
+        return durations.estimateItem(item).tier();
     }
 
-    /** A reserved cell takes any item once the run has no other cell, for which the machines may have no room. */
-    boolean fitsReservedCell(WorkItem item) {
-        return item.awaitsTraces() || reservedCellCount == openCellCountsByKind.getOrDefault(item.cellKind(), 0);
+    /**
+     * Returns whether an idle cell whose last item is {@code cellItem} may take {@code item}. One of a later tier does so only if the
+     * run has no other cell, and its machine has no room for one.
+     */
+    boolean fitsCell(WorkItem item, WorkItem cellItem, boolean hasRoom) {
+        if (!item.isOrdinary()) {
+            return true;
+        }
+        JobTier tier = getTier(item);
+        return getTier(cellItem).isAfter(tier)
+                ? !hasRoom && tiers.countCellsUpTo(tier) == 0
+                : tiers.allowsAdvance(getTier(cellItem), tier, hasPendingTrace);
+    }
+
+    /** Returns whether a new cell is worth its cost for {@code item}, if a machine has room. */
+    boolean needsNewCell(WorkItem item) {
+        if (!item.isOrdinary() || item.isTrace()) {
+            return true;
+        }
+        Estimate estimate = durations.estimateItem(item);
+        return tiers.allowsAdvance(JobTier.RESTARTING, estimate.tier(), hasPendingTrace)
+                && (estimate.pathSeconds() >= minSecondsPerCell
+                        || queuedSeconds >= minSecondsPerCell * tiers.countCellsUpTo(estimate.tier()));
     }
 
     private void countQueuedItem(WorkItem item, int change) {
         queuedCountsByKind.merge(item.cellKind(), change, Integer::sum);
-        restartingItemCount += item.isOrdinary() && !item.awaitsTraces() ? change : 0;
+        if (item.isOrdinary()) {
+            Estimate estimate = durations.estimateItem(item);
+            tiers.addItems(estimate.tier(), change);
+            queuedSeconds += change * estimate.workSeconds();
+        }
     }
 
     boolean hasWork() {

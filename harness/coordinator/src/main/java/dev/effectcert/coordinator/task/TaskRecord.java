@@ -67,14 +67,8 @@ public record TaskRecord(
         return state == State.WORKING && attempts.getLast().report() == null;
     }
 
-    /** Returns whether a restart of its hosts would erase a long fault, which would then run again. */
-    boolean isReserved() {
-        return attempts.getLast().item().reservesCell();
-    }
-
-    /** Returns whether any item but a further restaging would erase its last one. */
-    boolean hasRestaging() {
-        return attempts.getLast().item().keepsHosts();
+    WorkItem getLastItem() {
+        return attempts.getLast().item();
     }
 
     String getCellKind() {

@@ -56,7 +56,8 @@ final class TaskScheduler {
         table.listRuns()
                 .forEach(run -> demands.put(
                         run.runId(),
-                        new RunDemand(run, table.getCoverage(run.runId()).queuedItems())));
+                        new RunDemand(
+                                run, table.getCoverage(run.runId()).queuedItems(), table.getDurations(run.runId()))));
         for (TaskRecord task : table.listUnjudgedTasks()) {
             if (task.holdsLease() && task.hasMainWork()) {
                 addMainTask(task);
@@ -150,25 +151,17 @@ final class TaskScheduler {
             isOpen = false;
         }
         if (load != null && isOpen) {
-            addOpenCell(demand, load, cell.getCellKind());
-            countReservation(demand, load, cell, 1);
+            addOpenCell(demand, load, cell.getLastItem());
         } else if (load != null) {
             load.cellCount++;
             load.drainingCellCount++;
         }
     }
 
-    private void addOpenCell(RunDemand demand, MachineLoad load, String cellKind) {
+    private void addOpenCell(RunDemand demand, MachineLoad load, WorkItem lastItem) {
         load.cellCount++;
         shares.addOpenCells(load, demand.run, 1);
-        demand.openCellCountsByKind.merge(cellKind, 1, Integer::sum);
-    }
-
-    private static void countReservation(RunDemand demand, MachineLoad load, TaskRecord cell, int change) {
-        if (cell.isReserved()) {
-            demand.reservedCellCount += change;
-            load.reservedCellCount += change;
-        }
+        demand.addOpenCells(lastItem, 1);
     }
 
     private void addWorkingCell(RunDemand demand, TaskMember member) {
@@ -181,20 +174,19 @@ final class TaskScheduler {
     }
 
     private void placeCellItems(List<RunDemand> remaining) {
+        int runCount = (int) remaining.stream().filter(RunDemand::hasWork).count();
+        remaining.forEach(demand -> demand.planOrder(Math.max(1, runCount)));
         while (!remaining.isEmpty()) {
             RunDemand next = shares.selectNext(remaining);
-            WorkItem item = next.items.poll();
+            WorkItem item = next.pollItem().orElse(null);
             if (item == null) {
                 remaining.remove(next);
-            } else if (next.needsReservation(item)) {
-                // Without room for a reservation it waits, and runs among the last items.
-                var _ = placeCellItem(next, item);
-            } else if (item.awaitsTraces() && next.hasPendingTrace) {
-                next.items.removeIf(WorkItem::awaitsTraces);
             } else if (!placeCellItem(next, item)) {
-                next.items.removeIf(other -> other.cellKind().equals(item.cellKind()));
-                activities.addUnplacedItem(next.run.runId());
-                evictCells(next.run);
+                next.skipItemsLike(item);
+                if (next.needsNewCell(item)) {
+                    activities.addUnplacedItem(next.run.runId());
+                    evictCells(next.run);
+                }
             }
         }
     }
@@ -209,7 +201,7 @@ final class TaskScheduler {
                 .filter(load -> load.countFreeSlots(run, item) > 0)
                 .filter(hasIdleCell.or(load -> !sparesMachines || !load.isSparedFromCells))
                 .filter(hasIdleCell.or(
-                        load -> load.admitsItem(demand, item) && demand.allowsNewCell(item, load.hasRoomForCell())))
+                        load -> demand.needsNewCell(item) && demand.allowsNewCell(item, load.hasRoomForCell())))
                 .max(Comparator.comparing(hasIdleCell::test)
                         .thenComparing(MachineLoad::hasRoomForCell)
                         .thenComparingInt(load -> load.countFreeSlots(run, item) - load.idleCells.size()));
@@ -218,18 +210,16 @@ final class TaskScheduler {
         }
         MachineLoad load = selected.get();
         Optional<TaskRecord> idleCell = load.findIdleCell(demand, item);
-        TaskRecord cell;
         if (idleCell.isPresent()) {
             load.idleCells.remove(idleCell.get());
             demand.idleCellCount--;
-            countReservation(demand, load, idleCell.get(), -1);
-            cell = idleCell.get().withItem(item);
-            table.putTask(cell);
+            demand.addOpenCells(idleCell.get().getLastItem(), -1);
+            demand.addOpenCells(item, 1);
+            table.putTask(idleCell.get().withItem(item));
         } else {
-            addOpenCell(demand, load, item.cellKind());
-            cell = table.addTask(run.runId(), List.of(load.machine.member()), item);
+            addOpenCell(demand, load, item);
+            var _ = table.addTask(run.runId(), List.of(load.machine.member()), item);
         }
-        countReservation(demand, load, cell, 1);
         demand.recordPlacement(item);
         addWorkingCell(demand, load.machine.member());
         return true;
@@ -252,8 +242,7 @@ final class TaskScheduler {
         shares.addOpenCells(load, demand.run, -1);
         load.drainingCellCount++;
         demand.idleCellCount--;
-        demand.openCellCountsByKind.merge(cell.getCellKind(), -1, Integer::sum);
-        countReservation(demand, load, cell, -1);
+        demand.addOpenCells(cell.getLastItem(), -1);
         drainCell(cell);
     }
 

@@ -31,8 +31,11 @@ final class TaskTable {
         @Nullable
         RunCoverage coverage;
 
+        final ItemDurations durations;
+
         RunEntry(ScheduledRun run) {
             this.run = run;
+            durations = new ItemDurations(Objects.requireNonNullElse(run.durations(), JobDurations.WITHOUT_HOLDS));
         }
     }
 
@@ -126,6 +129,10 @@ final class TaskTable {
             entry.coverage = RunCoverage.computeCoverage(entry.run, entry.tasks.values());
         }
         return entry.coverage;
+    }
+
+    ItemDurations getDurations(String runId) {
+        return getEntry(runId).durations;
     }
 
     void putRun(ScheduledRun run) {

@@ -8,6 +8,7 @@ import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkItems;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.coordinator.estimate.RemainingTimeEstimator.RunState;
+import dev.effectcert.coordinator.task.ItemDurations;
 import dev.effectcert.coordinator.task.TaskRecord;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.Phase;
@@ -86,15 +87,15 @@ class RemainingTimeEstimatorTest {
     @Test
     void shouldExpectTheRestagingOfARunningSurvivedFault() {
         WorkItem item = initialItems.stream()
-                .filter(model.getDurations()::isRestaged)
+                .filter(each -> model.getDurations().estimateItem(each).isRestaged())
                 .findFirst()
                 .orElseThrow();
         TaskRecord working = createCell(TaskRecord.State.WORKING, new TaskRecord.Attempt(item, null, null));
 
         long seconds = estimateSeconds(new RunState(Phase.HEALING, 0, List.of(), List.of(working), null), 0);
 
-        assertThat(seconds - plan.getTotalQuiet().toSeconds())
-                .isGreaterThanOrEqualTo((long) (2 * model.getDurations().estimateRound(item)));
+        assertThat(seconds - plan.getTotalQuiet().toSeconds()).isGreaterThanOrEqualTo((long)
+                (2 * model.getDurations().estimateItem(item).roundSeconds()));
     }
 
     private static TaskRecord createCell(TaskRecord.State state, TaskRecord.Attempt attempt) {
@@ -108,9 +109,10 @@ class RemainingTimeEstimatorTest {
         Deque<WorkItem> queue = new ArrayDeque<>(initialItems.stream()
                 .filter(WorkItem::isTrace)
                 .flatMap(trace -> model.listTypicalFollowUps(trace).stream())
-                .filter(item -> !item.isBatch() && !model.getDurations().isRestaged(item))
+                .filter(item -> !item.isBatch()
+                        && !model.getDurations().estimateItem(item).isRestaged())
                 .limit(300)
-                .sorted(Comparator.comparingInt(WorkItem::priority))
+                .sorted(Comparator.comparing(model.getDurations()::estimateItem, ItemDurations.Estimate.ORDER))
                 .toList());
         SplittableRandom random = new SplittableRandom(1);
         List<List<TaskRecord.Attempt>> attempts = IntStream.range(0, cellCount)
@@ -130,7 +132,9 @@ class RemainingTimeEstimatorTest {
                     WorkItem item = queue.remove();
                     cellAttempts.add(new TaskRecord.Attempt(item, null, null));
                     endTimes[cell] = time
-                            + model.getDurations().estimateItem(item) * durationRatio * random.nextDouble(0.5, 1.5);
+                            + model.getDurations().estimateItem(item).workSeconds()
+                                    * durationRatio
+                                    * random.nextDouble(0.5, 1.5);
                 }
                 tasks.add(new TaskRecord(
                         new TaskId("run", cell),

@@ -3,11 +3,13 @@ package dev.effectcert.coordinator.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.agent.api.task.AgentCapacity;
+import dev.effectcert.agent.api.task.TaskId;
 import dev.effectcert.agent.api.task.TaskMember;
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.JobTier;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
@@ -17,6 +19,7 @@ import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -38,6 +41,9 @@ class TaskSchedulerTest {
                     List.of(new Injection(Point.COMPLETION, ActionKind.CRASH_HOST, Release.AT_ONCE))),
             false,
             true);
+    /** A crash takes about 2 s, and a slow step 16 s. */
+    private static final JobDurations DURATIONS = new JobDurations(0, 0, 0, 0, 14.3, 0, 0, 0, Map.of(), 0);
+
     private static final WorkReport REPORT = new WorkReport(false, false, List.of());
 
     private final TaskTable table = new TaskTable(new TaskPorts.Records(List.of(), List.of()));
@@ -103,45 +109,32 @@ class TaskSchedulerTest {
                 .isEqualTo(isWithheld);
     }
 
+    /** Each slow step takes as long as eight crashes, and the passes stand for the time of one crash. */
     @ParameterizedTest
-    @CsvSource({"7, 0", "8, 1", "16, 2"})
-    void shouldStartLongSurvivedFaultsFirstOnAFewCellsThatThenTakeNoRestart(int cellCount, int expectedCount) {
+    @CsvSource({"1, 124", "6, 21", "8, 16"})
+    void shouldEndAllCellsTogetherWithoutErasingASurvivedFault(int cellCount, int expectedPassCount) {
         capacity = new AgentCapacity(cellCount, cellCount);
         addRunWithSlowSteps();
-        scheduleItems();
-        assertThat(listRunningCells())
-                .hasSize(cellCount)
-                .filteredOn(TaskRecord::isReserved)
-                .hasSize(expectedCount);
+        Map<TaskId, Integer> endPasses = new HashMap<>();
+        int pass = 0;
 
-        while (listRunningCells().findAny().isPresent()) {
-            reportCellItems();
-            scheduleItems();
+        for (scheduleItems(); listRunningCells().findAny().isPresent(); scheduleItems()) {
+            int startPass = pass++;
+            for (TaskRecord cell : listRunningCells().toList()) {
+                int passCount = cell.getLastItem().computeTier() == JobTier.SURVIVED ? 8 : 1;
+                if (endPasses.computeIfAbsent(cell.id(), _ -> startPass + passCount) == pass) {
+                    endPasses.remove(cell.id());
+                    table.putTask(cell.withReport(REPORT));
+                }
+            }
         }
 
+        assertThat(pass).isEqualTo(expectedPassCount);
         assertThat(table.getCoverage("run").queuedItems()).isEmpty();
         assertThat(table.listUnjudgedTasks())
                 .allSatisfy(cell -> assertThat(cell.attempts())
-                        .map(attempt -> attempt.item().reservesCell())
+                        .map(attempt -> attempt.item().computeTier())
                         .isSorted());
-    }
-
-    @Test
-    void shouldGiveAnyItemToAReservedCellThatIsTheLast() {
-        capacity = new AgentCapacity(8, 8);
-        addRunWithSlowSteps();
-        scheduleItems();
-        reportCellItems();
-        table.listUnjudgedTasks().stream()
-                .filter(cell -> !cell.isReserved())
-                .forEach(cell -> table.putTask(cell.withState(TaskRecord.State.DRAINING)));
-
-        for (int pass = 0; pass < 3; pass++) {
-            reportCellItems();
-            scheduleItems();
-        }
-
-        assertThat(listRunningCells()).singleElement().matches(cell -> !cell.isReserved());
     }
 
     @Test
@@ -168,7 +161,7 @@ class TaskSchedulerTest {
         assertThat(table.listUnjudgedTasks())
                 .hasSize(4)
                 .allSatisfy(cell -> assertThat(cell.attempts())
-                        .map(attempt -> attempt.item().keepsHosts())
+                        .map(attempt -> attempt.item().computeTier() == JobTier.RESTAGING)
                         .containsExactly(false, false, true));
     }
 
@@ -305,7 +298,7 @@ class TaskSchedulerTest {
                         List.of(new Injection(
                                 Point.atStep(Point.Kind.GATE, step), ActionKind.HOLD_STEP, Release.COMPLETION))))
                 .map(experiment -> new WorkItem(experiment.computeId(), 0, new Job(experiment, false, true)));
-        addRun(Stream.concat(slowSteps, streamCrashes(40)));
+        addRun(Stream.concat(slowSteps, streamCrashes(100)));
     }
 
     private static Stream<WorkItem> streamCrashes(int count) {
@@ -316,13 +309,14 @@ class TaskSchedulerTest {
         List<WorkItem> items = plannedItems.toList();
         table.activateRun(
                 new ScheduledRun(
-                        "run",
-                        "red",
-                        Instant.EPOCH,
-                        items,
-                        List.of(8),
-                        ScheduledRun.LoadPolicy.PAUSES_OWN_CELLS,
-                        Duration.ofHours(1)),
+                                "run",
+                                "red",
+                                Instant.EPOCH,
+                                items,
+                                List.of(8),
+                                ScheduledRun.LoadPolicy.PAUSES_OWN_CELLS,
+                                Duration.ofHours(1))
+                        .withDurations(DURATIONS),
                 0);
     }
 

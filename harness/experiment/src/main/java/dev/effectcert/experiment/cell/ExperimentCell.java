@@ -15,8 +15,11 @@ interface ExperimentCell {
     /** First restarts the hosts that may have stale connections, unless {@link Job#keepsHosts}. */
     JobResult runJob(Job job);
 
-    /** Is like {@link #runJob}, but runs two or more {@code jobs} with shared faults, in one or more rounds. */
-    void runBatch(List<Job> jobs);
+    /**
+     * Is like {@link #runJob}, but runs two or more {@code jobs} with shared faults, in one or more rounds. If they form groups that
+     * cannot share a round and that each wait for a long time, it runs none, and returns those groups.
+     */
+    List<List<Job>> runBatch(List<Job> jobs);
 
     /** Returns whether a further job may run. */
     boolean isReusable();

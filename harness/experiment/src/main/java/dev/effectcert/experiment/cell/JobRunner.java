@@ -83,7 +83,10 @@ public final class JobRunner {
         }
         // The cell may have earlier attempts of these experiments, which a rerun must replace.
         int earlierCount = cell.listOutcomes().size();
-        cell.runBatch(batch);
+        List<List<Job>> groups = cell.runBatch(batch);
+        if (!groups.isEmpty()) {
+            return new JobReport(false, groups);
+        }
         List<AttemptOutcome> outcomes = cell.listOutcomes();
         List<List<Job>> remainder = RetryRules.planRemainder(batch, outcomes.subList(earlierCount, outcomes.size()));
         batch.stream()

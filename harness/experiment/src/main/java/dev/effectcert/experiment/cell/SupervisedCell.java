@@ -16,6 +16,7 @@ import dev.effectcert.experiment.run.RunContext;
 import dev.effectcert.experiment.scheduler.ExperimentPlanner;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobResult;
+import dev.effectcert.experiment.scheduler.RetryRules;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.SurvivedFaults;
 import dev.effectcert.plan.experiment.Trace;
@@ -26,7 +27,6 @@ import dev.effectcert.supervisor.engine.Service;
 import dev.effectcert.supervisor.task.Deadline;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -42,9 +42,6 @@ import java.util.function.Supplier;
  * only this cell. Any other failure is the harness's, and ends the task.
  */
 public final class SupervisedCell implements ExperimentCell, AutoCloseable {
-    /** No round of a batch begins later. Other cells can take the rest at once, which matters where leases are long. */
-    private static final Duration MAX_BATCH_TIME = Duration.ofSeconds(45);
-
     private final TaskScope runTasks;
     private final TaskScope tasks;
     private final ProcessCell cell;
@@ -119,37 +116,53 @@ public final class SupervisedCell implements ExperimentCell, AutoCloseable {
     }
 
     @Override
-    public void runBatch(List<Job> jobs) {
+    public List<List<Job>> runBatch(List<Job> jobs) {
         boolean restartsHosts = !jobs.getFirst().keepsHosts();
-        var _ = callInCell(false, () -> {
+        return callInCell(List.of(), () -> {
             if (restartsHosts) {
                 restartStaleHosts(HostRenewal.NONE);
             }
             RoundQueue rounds =
                     explorer.planRounds(jobs.stream().map(Job::experiment).toList());
             cleaner.finishWorkflows();
-            Deadline deadline = Deadline.fromTimeout(MAX_BATCH_TIME);
-            List<Experiment> round = rounds.pollRound();
-            while (!round.isEmpty() && !deadline.hasPassed() && isReusable()) {
-                resetExitCounts();
-                if (restartsHosts) {
-                    restartStaleHosts(HostRenewal.NONE);
+            // In series, the groups of a batch with a timer or a signal would outlast every other job.
+            if (rounds.listGroups().size() > 1
+                    && jobs.stream().anyMatch(job -> job.experiment().workflow().waitKind() != null)) {
+                if (!hasRunControls) {
+                    cleanCell();
                 }
-                explorer.runRound(round);
-                cleanCell();
-                List<ExperimentAttempt> allAttempts = listAttempts();
-                List<ExperimentAttempt> attempts =
-                        allAttempts.subList(allAttempts.size() - round.size(), allAttempts.size());
-                rounds.finishRound(
-                        attempts.stream()
-                                .filter(attempt -> attempt.status() == Status.LANDED)
-                                .map(ExperimentAttempt::experiment)
-                                .toList(),
-                        attempts.stream().allMatch(attempt -> attempt.status().isDisturbed()));
-                round = rounds.pollRound();
+                return rounds.listGroups().stream()
+                        .map(group -> jobs.stream()
+                                .filter(job -> group.contains(job.experiment()))
+                                .toList())
+                        .toList();
             }
-            return true;
+            runRounds(rounds, restartsHosts);
+            return List.of();
         });
+    }
+
+    private void runRounds(RoundQueue rounds, boolean restartsHosts) {
+        Deadline deadline = Deadline.fromTimeout(RetryRules.MAX_BATCH_TIME);
+        List<Experiment> round = rounds.pollRound();
+        while (!round.isEmpty() && !deadline.hasPassed() && isReusable()) {
+            resetExitCounts();
+            if (restartsHosts) {
+                restartStaleHosts(HostRenewal.NONE);
+            }
+            explorer.runRound(round);
+            cleanCell();
+            List<ExperimentAttempt> allAttempts = listAttempts();
+            List<ExperimentAttempt> attempts =
+                    allAttempts.subList(allAttempts.size() - round.size(), allAttempts.size());
+            rounds.finishRound(
+                    attempts.stream()
+                            .filter(attempt -> attempt.status() == Status.LANDED)
+                            .map(ExperimentAttempt::experiment)
+                            .toList(),
+                    attempts.stream().allMatch(attempt -> attempt.status().isDisturbed()));
+            round = rounds.pollRound();
+        }
     }
 
     public void runClosingWorkflow() {

@@ -25,6 +25,11 @@ public final class RoundQueue {
                 .values());
     }
 
+    /** Lists the experiments that remain, divided into the groups that can share a round. */
+    public List<List<Experiment>> listGroups() {
+        return groups.stream().map(List::copyOf).toList();
+    }
+
     /** Returns no experiments if the remaining ones must run alone. */
     public List<Experiment> pollRound() {
         groups.removeIf(group -> group.size() < 2);

@@ -6,9 +6,6 @@ import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.CellKind;
 import dev.effectcert.plan.experiment.ClockMode;
 import dev.effectcert.plan.experiment.Experiment;
-import dev.effectcert.plan.experiment.Injection;
-import dev.effectcert.plan.experiment.Point;
-import dev.effectcert.plan.experiment.Precondition;
 import dev.effectcert.plan.experiment.SurvivedFaults;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +25,6 @@ public record Job(
     public static final String ORDINARY_CELL_KIND = CellKind.ORDINARY.name();
     /** A cell that takes one job, and so may restart its hosts without erasing another fault. */
     public static final String DEDICATED_CELL_KIND = "DEDICATED";
-
-    private static final int TRACE_PRIORITY = 1;
-    private static final int SPECIAL_CELL_PRIORITY = 2;
-    private static final int MAX_LENGTH = 16;
-    private static final int STEPS_PER_LEASE = 50;
-    private static final int LEASES_PER_DEADLINE = 6;
-    /** A wait for the real lease ends with a successor, or else at {@code recoveryDeadline}. */
-    private static final int LEASES_PER_BOUND = 3;
 
     /** @param number greater than that of the job which this one replaces */
     public record Rerun(Kind kind, int number) {
@@ -96,9 +85,11 @@ public record Job(
         return isRestaging() ? keepsHosts() : !traced && !prioritized && SurvivedFaults.runsLast(experiment);
     }
 
-    /** As one of the last jobs it would run alone at the end, so it rather starts early on a cell that then takes no restart. */
-    public boolean reservesCell() {
-        return runsLast() && !isRestaging() && estimateLength() >= LEASES_PER_DEADLINE;
+    public JobTier getTier() {
+        if (keepsHosts()) {
+            return JobTier.RESTAGING;
+        }
+        return runsLast() ? JobTier.SURVIVED : JobTier.RESTARTING;
     }
 
     public String getCellKind() {
@@ -108,54 +99,5 @@ public record Job(
 
     public ClockMode getClockMode() {
         return experiment.findClockAction().map(ActionKind::getClockMode).orElse(ClockMode.REAL);
-    }
-
-    /**
-     * Returns a positive rank, of which lower ones start first. Traces lead, since experiments follow from them, and then the jobs
-     * that share a few special cells. Long jobs precede short ones, so that none runs alone at the end.
-     */
-    public int computePriority() {
-        return rankLength(estimateLength());
-    }
-
-    /** A batch can take several rounds, and those of its jobs that do not land then run alone, so it counts as a long job. */
-    public int computeBatchPriority() {
-        return rankLength(estimateLength() + LEASES_PER_DEADLINE);
-    }
-
-    private int rankLength(int length) {
-        if (traced) {
-            return TRACE_PRIORITY;
-        }
-        if (prioritized || !getCellKind().equals(ORDINARY_CELL_KIND)) {
-            return SPECIAL_CELL_PRIORITY;
-        }
-        // A restaging leaves stale connections, so any other job would restart its hosts.
-        int tier = keepsHosts() ? 4 : runsLast() && !reservesCell() ? 3 : 2;
-        return tier * MAX_LENGTH - Math.min(length, MAX_LENGTH - 1);
-    }
-
-    /** Returns about how many leases the experiment lasts. */
-    private int estimateLength() {
-        return experiment.injections().stream().mapToInt(Job::estimateLength).sum()
-                + experiment.workflow().stepCount() / STEPS_PER_LEASE
-                + (experiment.workflow().waitKind() == null ? 0 : 1)
-                + (experiment.precondition() == Precondition.SETTLED_STEP ? 1 : 0)
-                + (experiment.precondition() == Precondition.SECOND_WORKFLOW ? LEASES_PER_BOUND : 0);
-    }
-
-    private static int estimateLength(Injection injection) {
-        // These keep the step from the event that would release them, so they last for all of recoveryDeadline.
-        boolean timesOut = injection.action() == ActionKind.HOLD_STEP
-                || injection.action() == ActionKind.HOLD_STEP_ON_EVERY_HOST
-                || injection.action() == ActionKind.STOP_HOST;
-        return switch (injection.release()) {
-            case AT_ONCE ->
-                injection.action() == ActionKind.EXHAUST_RETRIES
-                        ? LEASES_PER_DEADLINE
-                        : injection.point().kind() == Point.Kind.GATE ? LEASES_PER_BOUND : 0;
-            case RECOVERY_DEADLINE, LAST_RETRY -> LEASES_PER_DEADLINE;
-            default -> !injection.release().awaitsEvent() ? LEASES_PER_BOUND : timesOut ? LEASES_PER_DEADLINE : 2;
-        };
     }
 }

@@ -6,6 +6,7 @@ import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
 import dev.effectcert.plan.experiment.Point;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.stream.Collectors;
 /** Says when an experiment gets a further attempt on its cell. Every method is a pure function. */
 public final class RetryRules {
     public static final int MAX_TRACE_ATTEMPTS = 3;
+    /** No round of a batch begins later. Other cells can take the rest at once, which matters where leases are long. */
+    public static final Duration MAX_BATCH_TIME = Duration.ofSeconds(45);
+
     private static final int MAX_ATTEMPTS = 6;
     /** A message that few workflows send can be in every trace by chance. See journal/intermittent-messages.md. */
     private static final int MAX_MESSAGE_MISSES = 48;

@@ -68,6 +68,7 @@ class JobRunnerTest {
         final List<AttemptOutcome> outcomes = new ArrayList<>();
         final List<Event> events = new ArrayList<>();
         final Map<Job, Status> statusesInBatch = new HashMap<>();
+        List<List<Job>> groups = List.of();
         Status status = Status.LANDED;
         int attemptCount;
         boolean erasesBatches;
@@ -95,7 +96,10 @@ class JobRunnerTest {
         }
 
         @Override
-        public void runBatch(List<Job> jobs) {
+        public List<List<Job>> runBatch(List<Job> jobs) {
+            if (!groups.isEmpty()) {
+                return groups;
+            }
             restartHostsFor(jobs.getFirst());
             int start = outcomes.size();
             jobs.stream()
@@ -106,6 +110,7 @@ class JobRunnerTest {
                             erasesBatches,
                             true,
                             start + jobs.indexOf(job) / roundSize)));
+            return List.of();
         }
 
         private void restartHostsFor(Job job) {
@@ -425,6 +430,14 @@ class JobRunnerTest {
 
         assertThat(followUps).hasSize(expectedBatchCount).allMatch(batch -> batch.size() == expectedSize);
         assertThat(followUps.stream().flatMap(List::stream)).isEqualTo(PAUSES.subList(attemptedCount, PAUSES.size()));
+    }
+
+    @Test
+    void shouldPassOnTheGroupsOfABatchAndNeverRerunThem() {
+        cell.groups = List.of(PAUSES.subList(0, 3), PAUSES.subList(3, 4));
+
+        assertThat(runner.runBatch(PAUSES)).isEqualTo(new JobReport(false, cell.groups));
+        assertThat(runner.finishJobs()).isEmpty();
     }
 
     @Test

@@ -12,7 +12,6 @@ import dev.effectcert.plan.experiment.BatchKey;
 import dev.effectcert.plan.experiment.Enumerator;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Point;
-import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.Scenario;
 import dev.effectcert.plan.experiment.ScenarioCatalog;
 import dev.effectcert.plan.experiment.Trace;
@@ -20,7 +19,6 @@ import dev.effectcert.plan.experiment.WaitKind;
 import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.protocol.manifest.Manifests;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,26 +88,6 @@ class ExperimentPlannerTest {
                 .isNotEmpty()
                 .allSatisfy(
                         job -> assertThat(job.experiment().describeExperiment()).contains("3-step", "pause the host"));
-    }
-
-    @Test
-    void shouldStartTracesFirstThenLongJobsAndLastThoseThatCauseNoRestart() {
-        List<Job> jobs = listAllJobs(createPlanner(THOROUGH, null)).stream()
-                .sorted(Comparator.comparingInt(Job::computePriority))
-                .dropWhile(Job::traced)
-                .filter(job -> !job.reservesCell())
-                .toList();
-
-        assertThat(jobs).noneMatch(Job::traced);
-        assertThat(jobs.stream().dropWhile(job -> !job.runsLast())).isNotEmpty().allMatch(Job::runsLast);
-        List<Job> ordinaryJobs = jobs.stream()
-                .dropWhile(job -> !job.getCellKind().equals(Job.ORDINARY_CELL_KIND))
-                .filter(job -> !job.runsLast())
-                .toList();
-        assertThat(ordinaryJobs).extracting(Job::getCellKind).containsOnly(Job.ORDINARY_CELL_KIND);
-        assertThat(ordinaryJobs.getFirst().experiment().workflow().stepCount()).isEqualTo(1000);
-        assertThat(ordinaryJobs.getLast().experiment().injections())
-                .allMatch(injection -> injection.release() == Release.AT_ONCE);
     }
 
     @ParameterizedTest
@@ -184,8 +162,6 @@ class ExperimentPlannerTest {
         List<List<Job>> batches = listAllBatches(createPlanner(profile, null));
 
         Job findingJob = new Job(finding, false, true, true);
-        assertThat(batches.stream().flatMap(List::stream).filter(job -> !job.traced()))
-                .allMatch(job -> job.computePriority() >= findingJob.computePriority());
         assertThat(batches).contains(List.of(findingJob)).anyMatch(batch -> batch.size() > 1);
         assertThat(batches.stream().flatMap(List::stream).filter(job -> !job.traced()))
                 .extracting(Job::experiment)

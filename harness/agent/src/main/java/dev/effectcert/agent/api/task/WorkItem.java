@@ -1,6 +1,8 @@
 package dev.effectcert.agent.api.task;
 
 import dev.effectcert.experiment.scheduler.Job;
+import dev.effectcert.experiment.scheduler.JobTier;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -47,14 +49,12 @@ public record WorkItem(
         return machineCount > 0;
     }
 
-    /** Items with a lower value start first. A batch runs last if one of its jobs does, which a later restart would erase. */
-    public int priority() {
-        boolean runsLast = awaitsTraces();
+    /** A batch has the latest tier of its jobs, which a later restart would erase. */
+    public JobTier computeTier() {
         return listJobs().stream()
-                .filter(member -> !runsLast || member.runsLast())
-                .mapToInt(isBatch() ? Job::computeBatchPriority : Job::computePriority)
-                .min()
-                .orElse(0);
+                .map(Job::getTier)
+                .max(Comparator.naturalOrder())
+                .orElse(JobTier.RESTARTING);
     }
 
     public int experimentCount() {
@@ -63,21 +63,6 @@ public record WorkItem(
 
     public boolean isTrace() {
         return job != null && job.traced();
-    }
-
-    /** Returns whether this item must wait while its run has a trace to come, whose experiments would restart its hosts. */
-    public boolean awaitsTraces() {
-        return hasJob(Job::runsLast);
-    }
-
-    /** Returns whether this item is so long that it rather starts early, on a cell that then takes only items that await traces. */
-    public boolean reservesCell() {
-        return hasJob(Job::reservesCell);
-    }
-
-    /** Returns whether this item restarts no host. Any other item may, and so erase it. */
-    public boolean keepsHosts() {
-        return job != null && job.keepsHosts();
     }
 
     /** A task takes only the items that have the kind of its first. */
