@@ -1,13 +1,11 @@
 package dev.effectcert.experiment.scheduler;
 
-import dev.effectcert.evidence.WorkIds;
 import dev.effectcert.evidence.experiment.AttemptOutcome;
 import dev.effectcert.evidence.experiment.ExperimentAttempt.Status;
 import dev.effectcert.experiment.scheduler.Job.Rerun.Kind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.SurvivedFaults;
-import dev.effectcert.verdict.ItemResult;
-import dev.effectcert.verdict.experiment.CellItems;
+import dev.effectcert.verdict.experiment.CoverageGaps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,20 +41,17 @@ public final class RerunPlanner {
 
     /** Returns batches of the reruns that the cell's {@code outcomes} call for, without those of earlier calls. */
     public List<List<Job>> planReruns(List<AttemptOutcome> outcomes) {
-        Map<String, ItemResult> results = CellItems.evaluateExperiments(outcomes);
+        CoverageGaps gaps = new CoverageGaps(outcomes);
         List<Job> reruns = new ArrayList<>();
         for (Job job : List.copyOf(finishedJobs)) {
-            ItemResult result = job.traced()
-                    ? ItemResult.SETTLED
-                    : results.getOrDefault(job.computeResultId(), ItemResult.INCONCLUSIVE);
-            if (result == ItemResult.INCONCLUSIVE) {
+            if (!job.traced() && gaps.isInconclusive(job.computeResultId())) {
                 addCorrection(job, reruns);
-            } else if (result == ItemResult.ERASED) {
+            } else if (gaps.isErased(job.computeResultId())) {
                 addRestaging(job, reruns);
             }
         }
         tracedFaults.stream()
-                .filter(job -> results.get(WorkIds.forExperiment(job.experiment())) == ItemResult.ERASED)
+                .filter(job -> gaps.isErased(job.computeResultId()))
                 .forEach(job -> addFirstRestaging(job, reruns));
         return groupByRound(reruns, outcomes);
     }

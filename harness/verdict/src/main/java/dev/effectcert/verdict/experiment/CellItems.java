@@ -77,11 +77,8 @@ public final class CellItems {
                 .toList();
     }
 
-    /**
-     * Maps the {@link WorkIds} of the experiments among a cell's {@code outcomes}, and of their restagings, to results. The agent calls
-     * it too, and so knows before the quiet window what must run again.
-     */
-    public static Map<String, ItemResult> evaluateExperiments(List<AttemptOutcome> outcomes) {
+    /** Maps the {@link WorkIds} of the experiments among a cell's {@code outcomes}, and of their restagings, to results. */
+    static Map<String, ItemResult> evaluateExperiments(List<AttemptOutcome> outcomes) {
         Map<String, ItemResult> results = new HashMap<>();
         outcomes.stream()
                 .collect(Collectors.groupingBy(AttemptOutcome::experiment))
@@ -120,14 +117,18 @@ public final class CellItems {
                 : ItemResult.MISSED;
     }
 
+    /** Returns whether the lab may be why a trace of {@code base} has failed on the cell with {@code outcomes}. */
+    public static boolean isTraceDisturbed(Experiment base, List<AttemptOutcome> outcomes) {
+        return outcomes.stream()
+                .anyMatch(outcome ->
+                        outcome.experiment().equals(base) && outcome.status() == ExperimentAttempt.Status.LAB_NOISE);
+    }
+
     private static void addTraces(CellEvidence cell, List<AttemptOutcome> outcomes, Map<String, ItemResult> results) {
         for (EvidenceRecord record : cell.getRecords()) {
             if (record.event() instanceof WorkflowTraced(Trace trace)) {
                 results.put(WorkIds.forTrace(trace.base()), ItemResult.SETTLED);
-            } else if (record.event() instanceof TraceFailed failure
-                    && outcomes.stream()
-                            .noneMatch(outcome -> outcome.experiment().equals(failure.base())
-                                    && outcome.status() == ExperimentAttempt.Status.LAB_NOISE)) {
+            } else if (record.event() instanceof TraceFailed failure && !isTraceDisturbed(failure.base(), outcomes)) {
                 results.putIfAbsent(WorkIds.forTrace(failure.base()), ItemResult.MISSED);
             }
         }
