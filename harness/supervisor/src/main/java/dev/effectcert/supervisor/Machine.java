@@ -1,6 +1,7 @@
 package dev.effectcert.supervisor;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.effectcert.supervisor.process.OpenDescriptors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -48,7 +49,8 @@ public interface Machine {
 
     /** Returns the share of this process's limit on open files that is in use. */
     default double measureDescriptorUsage() {
-        return (double) getSystem().getOpenFileDescriptorCount() / getSystem().getMaxFileDescriptorCount();
+        return (double) OpenDescriptors.countDescriptors(Path.of("/proc/self"))
+                / getSystem().getMaxFileDescriptorCount();
     }
 
     private static UnixOperatingSystemMXBean getSystem() {

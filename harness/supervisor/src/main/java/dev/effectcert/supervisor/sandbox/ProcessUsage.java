@@ -1,5 +1,6 @@
 package dev.effectcert.supervisor.sandbox;
 
+import dev.effectcert.supervisor.process.OpenDescriptors;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -59,9 +60,7 @@ record ProcessUsage(Path procDirectory) {
     }
 
     long countOpenFiles() {
-        return listProcesses()
-                .mapToLong(process -> listNames(process.resolve("fd")).count())
-                .sum();
+        return listProcesses().mapToLong(OpenDescriptors::countDescriptors).sum();
     }
 
     /** Returns one descriptor for each file that is open but deleted. Such a file still occupies the disk. */
