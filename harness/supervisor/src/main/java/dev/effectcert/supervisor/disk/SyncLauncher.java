@@ -6,12 +6,10 @@ import dev.effectcert.supervisor.namespace.SeccompFilter;
 import dev.effectcert.supervisor.process.ProcessSpec;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /**
  * Executes a command whose calls of sync and syncfs wait for a {@link SyncListener}, since the kernel reports neither to FUSE. The
@@ -78,9 +76,9 @@ public final class SyncLauncher {
         Libc.callFunction("syscall", SYS_CLOSE_RANGE, FIRST_PRIVATE_DESCRIPTOR, -1, CLOSE_RANGE_CLOEXEC);
         Libc.callFunction(
                 "execve",
-                Arena.global().allocateFrom(command[0]).address(),
-                allocateTexts(List.of(command)),
-                allocateTexts(assignments));
+                Libc.allocateText(Arena.global(), command[0]),
+                Libc.allocateTexts(Arena.global(), List.of(command)),
+                Libc.allocateTexts(Arena.global(), assignments));
     }
 
     private static int installFilter() throws IOException {
@@ -91,15 +89,5 @@ public final class SyncLauncher {
             // Before Linux 5.19, a signal can also interrupt a call that the listener has received.
             return SeccompFilter.installFilter(SYNC_CALLS, RETURN_USER_NOTIF, FLAG_NEW_LISTENER);
         }
-    }
-
-    private static long allocateTexts(List<String> texts) {
-        LongStream addresses = texts.stream()
-                .mapToLong(text -> Arena.global().allocateFrom(text).address());
-        return Arena.global()
-                .allocateFrom(
-                        ValueLayout.JAVA_LONG,
-                        LongStream.concat(addresses, LongStream.of(0)).toArray())
-                .address();
     }
 }

@@ -9,7 +9,9 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.StructLayout;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -31,6 +33,9 @@ public final class Libc {
                     Linker.Option.captureCallState("errno"));
 
     private static final Map<String, MemorySegment> FUNCTIONS = new ConcurrentHashMap<>();
+
+    private static final Charset NATIVE_CHARSET = Charset.forName(System.getProperty("native.encoding"));
+    private static final int MAX_ERROR_TEXT_BYTES = 256;
 
     /** A function has returned -1. */
     public static final class CallException extends IOException {
@@ -77,5 +82,33 @@ public final class Libc {
             }
             return result;
         }
+    }
+
+    /** Returns the C library's text for {@code errno}. */
+    public static String describeError(int errno) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment text = arena.allocate(MAX_ERROR_TEXT_BYTES);
+            callFunction("__xpg_strerror_r", errno, text.address(), MAX_ERROR_TEXT_BYTES);
+            return text.getString(0);
+        }
+    }
+
+    /** Returns the address of {@code text} as a C string, in the encoding of paths and arguments. */
+    public static long allocateText(Arena arena, String text) throws IOException {
+        if (text.indexOf('\0') >= 0) {
+            throw new IOException("an argument or a variable contains a null character");
+        }
+        byte[] bytes = text.getBytes(NATIVE_CHARSET);
+        return arena.allocateFrom(ValueLayout.JAVA_BYTE, Arrays.copyOf(bytes, bytes.length + 1))
+                .address();
+    }
+
+    /** Returns the address of an array of C strings that ends with a null pointer. */
+    public static long allocateTexts(Arena arena, List<String> texts) throws IOException {
+        long[] addresses = new long[texts.size() + 1];
+        for (int index = 0; index < texts.size(); index++) {
+            addresses[index] = allocateText(arena, texts.get(index));
+        }
+        return arena.allocateFrom(ValueLayout.JAVA_LONG, addresses).address();
     }
 }

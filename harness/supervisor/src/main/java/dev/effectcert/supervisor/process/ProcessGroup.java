@@ -33,7 +33,7 @@ public final class ProcessGroup implements AutoCloseable {
 
     private static final AtomicLong GROUP_COUNT = new AtomicLong();
 
-    private final Process leader;
+    private final ChildProcess leader;
     private final int leaderPid;
     /** -1 if the leader exited before this was read. */
     private final long leaderStartTime;
@@ -47,10 +47,10 @@ public final class ProcessGroup implements AutoCloseable {
     /** The members at the start of the termination, which may lose the parents by which they were found. */
     private List<ProcessStat> knownMembers = List.of();
 
-    private ProcessGroup(Process leader, GroupMarker marker) {
+    private ProcessGroup(ChildProcess leader, GroupMarker marker) {
         this.leader = leader;
         this.marker = marker;
-        leaderPid = Math.toIntExact(leader.pid());
+        leaderPid = leader.pid();
         leaderStartTime = ProcessStat.findProcess(leaderPid)
                 .filter(_ -> leader.isAlive())
                 .map(ProcessStat::startTime)
@@ -63,21 +63,15 @@ public final class ProcessGroup implements AutoCloseable {
         CappedLog.openFile(spec.logFile()).close();
         GroupMarker marker = new GroupMarker(GROUP_COUNT.incrementAndGet());
         // A new child leads no group, so setsid executes the command without forking and the pid stays the same.
-        ProcessBuilder builder = new ProcessBuilder(
-                        Stream.of(List.of("setsid", "--"), marker.createCommandPrefix(), spec.command())
-                                .flatMap(List::stream)
-                                .toList())
-                .directory(spec.workingDirectory().toFile())
-                .redirectInput(Path.of("/dev/null").toFile())
-                .redirectErrorStream(true);
-        builder.environment().clear();
-        builder.environment().putAll(spec.environment());
-        builder.environment().put(Watchdog.MARKER_VARIABLE, marker.getVariableValue());
-        ProcessGroup group = new ProcessGroup(builder.start(), marker);
+        List<String> command = Stream.of(List.of("setsid", "--"), marker.createCommandPrefix(), spec.command())
+                .flatMap(List::stream)
+                .toList();
+        Map<String, String> environment = new HashMap<>(spec.environment());
+        environment.put(Watchdog.MARKER_VARIABLE, marker.getVariableValue());
+        ProcessGroup group =
+                new ProcessGroup(ChildProcess.start(command, environment, spec.workingDirectory()), marker);
         try {
             Watchdog.addGroup(group.leaderPid);
-            // The JDK keeps a descriptor for this stream although it is redirected.
-            group.leader.getErrorStream().close();
         } catch (IOException e) {
             group.killMembers();
             throw e;
@@ -164,9 +158,9 @@ public final class ProcessGroup implements AutoCloseable {
         Thread logWriter = Thread.ofPlatform()
                 .daemon()
                 .name("log-" + leaderPid)
-                .start(() -> CappedLog.copyOutput(leader.getInputStream(), spec));
+                .start(() -> CappedLog.copyOutput(leader.output(), spec));
+        int leaderExitCode = leader.exitCode().join();
         try {
-            leader.waitFor();
             awaitTermination();
             while (!killMembers()) {
                 LOG.warn("A member of process group {} has not exited after SIGKILL", leaderPid);
@@ -176,7 +170,7 @@ public final class ProcessGroup implements AutoCloseable {
         } catch (IOException | InterruptedException e) {
             LOG.warn("Cannot unregister process group {}: {}", leaderPid, e.toString());
         } finally {
-            exitCode.complete(leader.exitValue());
+            exitCode.complete(leaderExitCode);
         }
     }
 
