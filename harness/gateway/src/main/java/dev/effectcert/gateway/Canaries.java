@@ -6,21 +6,20 @@ import dev.effectcert.protocol.Effect;
 import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Routes;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpResponseExpectation;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetClientOptions;
+import io.vertx.core.net.NetSocket;
+import java.net.URI;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,16 +32,18 @@ import org.slf4j.LoggerFactory;
 final class Canaries {
     private static final Logger LOG = LoggerFactory.getLogger(Canaries.class);
     private static final int CANARIES_PER_LAPSE = 8;
-    // An agent has hundreds of cells, and each canary costs the witness two syncs.
+    // An agent has hundreds of cells, and each canary costs a sync on three witness nodes.
     private static final int CELL_CANARIES_PER_LAPSE = 4;
     // A delivery, its retry, and a duplicate.
     private static final List<String> DELIVERIES = List.of("first", "first", "second");
+    private static final Pattern ACK = Pattern.compile("^HTTP/1\\.1 204 ", Pattern.MULTILINE);
 
     private final Vertx vertx;
     private final GatewayConfig config;
     private final Recorder recorder;
-    private final HttpClient client;
-    private final RequestOptions request;
+    private final NetClient client;
+    private final URI url;
+    private final String commonHead;
     private final long lapseMs;
     private final AtomicInteger canaryCount = new AtomicInteger();
     private final AtomicBoolean isStarted = new AtomicBoolean();
@@ -56,17 +57,10 @@ final class Canaries {
         this.config = config;
         this.recorder = recorder;
         lapseMs = config.plan().getProfile().windows().canaryLapse().toMillis();
-        // A reused connection would not show that the gateway still accepts new ones.
-        client = vertx.createHttpClient(
-                new HttpClientOptions().setKeepAlive(false),
-                new PoolOptions()
-                        .setHttp1MaxSize(DELIVERIES.size()
-                                * (CANARIES_PER_LAPSE + config.run().shardCount())));
-        request = new RequestOptions()
-                .setMethod(HttpMethod.POST)
-                .setAbsoluteURI(gatewayUrl + Routes.EFFECTS)
-                .putHeader(HttpHeaders.AUTHORIZATION, "Bearer " + credential)
-                .setTimeout(lapseMs);
+        client = vertx.createNetClient(new NetClientOptions().setConnectTimeout(Math.toIntExact(lapseMs)));
+        url = URI.create(gatewayUrl);
+        commonHead = "POST %s HTTP/1.1\r\nhost: %s\r\nauthorization: Bearer %s\r\n"
+                .formatted(Routes.EFFECTS, url.getAuthority(), credential);
     }
 
     static int getShardOfStep(GatewayConfig config, int step) {
@@ -112,9 +106,10 @@ final class Canaries {
         int step = config.plan().getFirstCanaryStep()
                 + canaryCount.getAndIncrement() * config.run().agentCount()
                 + config.agent();
-        return Future.all(DELIVERIES.stream()
-                        .map(delivery -> sendAttempt(step, delivery))
-                        .toList())
+        // A reused connection would not show that the gateway still accepts new ones.
+        return client.connect(url.getPort(), url.getHost())
+                .compose(socket -> exchangeMessages(socket, encodeAttempts(step)))
+                .expecting(responses -> ACK.matcher(responses).results().count() == DELIVERIES.size())
                 .map(_ -> {
                     declareCanary(step);
                     return true;
@@ -123,13 +118,35 @@ final class Canaries {
                 .otherwise(false);
     }
 
-    private Future<?> sendAttempt(int step, String delivery) {
+    /** Returns all that the gateway has sent when it closes {@code socket}. */
+    private Future<String> exchangeMessages(NetSocket socket, Buffer requests) {
+        Promise<String> result = Promise.promise();
+        Buffer responses = Buffer.buffer();
+        long timer = vertx.setTimer(lapseMs, _ -> result.tryFail("no response within " + lapseMs + " ms"));
+        socket.handler(responses::appendBuffer);
+        socket.exceptionHandler(result::tryFail);
+        socket.closeHandler(_ -> result.tryComplete(responses.toString()));
+        socket.write(requests).onFailure(result::tryFail);
+        return result.future().andThen(_ -> {
+            vertx.cancelTimer(timer);
+            socket.close();
+        });
+    }
+
+    /** The requests are pipelined in one write, so that the witness stores them in one batch. */
+    private Buffer encodeAttempts(int step) {
         String logicalId = "canary-" + step;
-        String deliveryId = logicalId + "-" + delivery;
-        Effect effect = new Effect(config.stepTokens().mintToken(step), logicalId, deliveryId, deliveryId, "canary");
-        return client.request(request)
-                .compose(call -> call.send(Buffer.buffer(Json.encode(effect))))
-                .expecting(HttpResponseExpectation.SC_NO_CONTENT);
+        String stepToken = config.stepTokens().mintToken(step);
+        Buffer requests = Buffer.buffer();
+        for (int index = 0; index < DELIVERIES.size(); index++) {
+            String deliveryId = logicalId + "-" + DELIVERIES.get(index);
+            byte[] body = Json.encode(new Effect(stepToken, logicalId, deliveryId, deliveryId, "canary"));
+            requests.appendString(commonHead)
+                    .appendString(index == DELIVERIES.size() - 1 ? "connection: close\r\n" : "")
+                    .appendString("content-length: " + body.length + "\r\n\r\n")
+                    .appendBytes(body);
+        }
+        return requests;
     }
 
     private void declareCanary(int step) {

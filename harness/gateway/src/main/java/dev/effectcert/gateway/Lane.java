@@ -3,6 +3,8 @@ package dev.effectcert.gateway;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.evidence.TimerAlignment;
+import dev.effectcert.evidence.event.DeliveryEvent.CanaryPlanted;
+import dev.effectcert.evidence.event.RunEvent.Watermark;
 import dev.effectcert.witness.writer.EvidenceWriter;
 import dev.effectcert.witness.writer.RecordGroup;
 import io.netty.channel.EventLoop;
@@ -20,6 +22,11 @@ import java.util.concurrent.TimeUnit;
  * and an fsync. Thread-safe: records reach the writer in the order of the calls, and callbacks run on its event loop.
  */
 final class Lane {
+    /** More than a cell records between two canaries, so it applies only while those fail. */
+    static final int MAX_ROUTINE_EVENTS = 4;
+
+    private static final long MIN_IDLE_NS = Duration.ofSeconds(10).toNanos();
+
     private record Flush(long recordCount, CompletableFuture<Void> completion) {}
 
     private final EvidenceWriter writer;
@@ -27,8 +34,10 @@ final class Lane {
     private final List<Runnable> drainHandlers = new CopyOnWriteArrayList<>();
     private final Duration maxEventDelay;
 
-    /** Guarded by this. */
+    // These three are guarded by this.
     private List<EvidenceRecord> deferredEvents = new ArrayList<>();
+    private boolean isTimerSet;
+    private long lastActivityNs;
 
     // These four belong to the event loop.
     private final List<CompletableFuture<Void>> shardAppends = new ArrayList<>();
@@ -66,9 +75,14 @@ final class Lane {
 
     synchronized void appendRecord(EvidenceRecord record) {
         deferredEvents.add(record);
-        if (maxEventDelay.isZero()) {
+        boolean isRoutine = isRoutine(record);
+        if (!isRoutine && !(record.event() instanceof Watermark)) {
+            lastActivityNs = record.timeNs();
+        }
+        if (maxEventDelay.isZero() || (isRoutine && !isTimerSet && deferredEvents.size() >= MAX_ROUTINE_EVENTS)) {
             submitEvents();
-        } else if (deferredEvents.size() == 1) {
+        } else if (!isRoutine && !isTimerSet) {
+            isTimerSet = true;
             Duration delay = TimerAlignment.alignDelay(Duration.ZERO, maxEventDelay);
             ShutdownGuard.submitTask(
                     task -> {
@@ -78,7 +92,14 @@ final class Lane {
         }
     }
 
-    void appendGroup(RecordGroup group, Runnable onDurable) {
+    /** Returns whether {@code record} only says that nothing has happened, and so can wait for the batch of the next canary. */
+    private boolean isRoutine(EvidenceRecord record) {
+        return record.event() instanceof CanaryPlanted
+                || (record.event() instanceof Watermark && record.timeNs() - lastActivityNs > MIN_IDLE_NS);
+    }
+
+    synchronized void appendGroup(RecordGroup group, Runnable onDurable) {
+        lastActivityNs = group.getRecords().getLast().timeNs();
         submitTask(() -> writer.appendGroup(group, countAppend(onDurable)));
     }
 
@@ -126,6 +147,7 @@ final class Lane {
         if (!events.isEmpty()) {
             deferredEvents = new ArrayList<>();
         }
+        isTimerSet = false;
         ShutdownGuard.submitTask(eventLoop, () -> {
             events.forEach(event -> writer.append(event, countAppend(() -> {})));
             task.run();

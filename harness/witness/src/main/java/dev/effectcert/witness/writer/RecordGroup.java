@@ -23,7 +23,7 @@ public final class RecordGroup {
         return bytes.size();
     }
 
-    List<EvidenceRecord> getRecords() {
+    public List<EvidenceRecord> getRecords() {
         return records;
     }
 
