@@ -11,9 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Maps the messages of one run to points, from what precedes them alone, so that traces and experiments agree. */
@@ -21,8 +18,6 @@ public final class PointMatcher {
     private static final int MAX_OPAQUE_REQUEST_COUNT = 4;
     private static final String OPAQUE_BEFORE_GATE = ServiceDelayed.OPAQUE_SHAPE + " before a gate";
     private static final String OPAQUE_AFTER_GATE = ServiceDelayed.OPAQUE_SHAPE + " after a gate";
-    /** Ids and binary numbers rarely contain such a sequence. */
-    private static final Pattern WORD = Pattern.compile("(?<![\\w-])[\\p{Alpha}_-]{4,}+(?!\\d)");
 
     private record ShapeAtStep(String shape, int effectCount) {}
 
@@ -115,10 +110,7 @@ public final class PointMatcher {
         boolean startsOperation = message.kind() == Message.Kind.REQUEST
                 || (message.kind() == Message.Kind.REPLY && !variantsByExchange.containsKey(message.exchangeId()));
         if (startsOperation && namingTransactions.contains(message.transactionId())) {
-            Set<String> words = WORD.matcher(message.content())
-                    .results()
-                    .map(MatchResult::group)
-                    .collect(Collectors.toSet());
+            Set<String> words = Words.collectWords(message.content());
             variantsByShape.keySet().removeIf(shape -> shape.effectCount() < effectCount);
             Variants variants = variantsByShape.computeIfAbsent(
                     new ShapeAtStep(message.shape(), effectCount), _ -> new Variants(isSql));
