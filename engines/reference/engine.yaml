@@ -1,7 +1,7 @@
 name: reference
 version: 0.1.0
 guarantee: exactly-once
-# The AOT cache is left out: it is specific to one JVM, and it would change the build digest at each build.
+# target/lib has the AOT cache, which halves the cost of a start on a lab, but gives each build another digest.
 files: [jvm.args, host.args, store.args, target/reference.jar, target/lib]
 capabilities: [parallel-branches, step-retries, timers, signals, schedules]
 timings:

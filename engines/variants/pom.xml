@@ -18,7 +18,6 @@
   </dependencies>
 
   <build>
-    <finalName>variants</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -52,8 +51,12 @@
               <goal>exec</goal>
             </goals>
             <configuration>
-              <executable>${java.home}/bin/java</executable>
-              <commandlineArgs>@jvm.args -XX:AOTCacheOutput=target/classes.aot dev.effectcert.reference.AotTraining target/training</commandlineArgs>
+              <executable>${project.basedir}/../../scripts/package-reference-engine</executable>
+              <arguments>
+                <argument>${java.home}/bin/java</argument>
+                <argument>${project.build.directory}/${project.build.finalName}.jar</argument>
+                <argument>target/variants.jar</argument>
+              </arguments>
               <outputFile>${project.build.directory}/training.log</outputFile>
             </configuration>
           </execution>

@@ -3,10 +3,11 @@ package dev.effectcert.variants;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.effectcert.protocol.InvalidInputException;
-import dev.effectcert.protocol.Json;
 import dev.effectcert.reference.host.PeriodicTask;
+import dev.effectcert.reference.store.Row;
 import dev.effectcert.reference.store.StorePolicy;
 import dev.effectcert.reference.store.StoreServer;
+import dev.effectcert.reference.store.StoredValues;
 import dev.effectcert.sdk.HostEnvironment;
 import java.io.File;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.rocksdb.NativeLibraryLoader;
@@ -30,8 +32,6 @@ public final class VariantStore {
     private static final Duration MARKER_INTERVAL = Duration.ofMillis(100);
     private static final int RECOVERY_PAGE_SIZE = 200;
     private static final String ROW_PREFIX = "row/";
-
-    record Row(String owner, long epoch, boolean completed) {}
 
     private interface Recovery {
         void editDatabase(RocksDB rocks) throws RocksDBException;
@@ -114,7 +114,9 @@ public final class VariantStore {
     }
 
     private static void reopenWorkflow(RocksDB rocks, String workflowId, Row row) throws RocksDBException {
-        rocks.put((ROW_PREFIX + workflowId).getBytes(UTF_8), Json.encode(new Row(row.owner(), row.epoch(), false)));
+        rocks.put(
+                (ROW_PREFIX + workflowId).getBytes(UTF_8),
+                StoredValues.encodeValue(new Row(row.owner(), row.epoch(), false, List.of())));
         deleteDeliveries(rocks, workflowId);
     }
 
@@ -124,7 +126,7 @@ public final class VariantStore {
             for (iterator.seek(ROW_PREFIX.getBytes(UTF_8)); iterator.isValid(); iterator.next()) {
                 String key = new String(iterator.key(), UTF_8);
                 if (key.startsWith(ROW_PREFIX)) {
-                    rows.put(key.substring(ROW_PREFIX.length()), Json.decode(iterator.value(), Row.class));
+                    rows.put(key.substring(ROW_PREFIX.length()), StoredValues.decodeValue(iterator.value(), Row.class));
                 }
             }
             iterator.status();

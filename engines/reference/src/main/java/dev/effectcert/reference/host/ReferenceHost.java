@@ -56,13 +56,17 @@ public final class ReferenceHost implements EngineHost, AutoCloseable {
     }
 
     public static void main(String[] arguments) throws IOException {
-        HostEnvironment environment = HostEnvironment.readProcessEnvironment();
+        startHost(HostEnvironment.readProcessEnvironment());
+    }
+
+    /** Starts a host that drains when this JVM shuts down. */
+    public static HostServer startHost(HostEnvironment environment) throws IOException {
         GatewayClient gateway =
                 new GatewayClient(environment, HostContext.ACK_TIMEOUT, GatewayClient.Transport.PIPELINED);
         HostContext context = HostContext.open(environment, gateway);
         ReferenceHost host = new ReferenceHost(context, new Claimer(context), new StepRunner(context));
         Runtime.getRuntime().addShutdownHook(new Thread(host::close));
-        HostServer.start(environment, host);
+        return HostServer.start(environment, host);
     }
 
     @Override

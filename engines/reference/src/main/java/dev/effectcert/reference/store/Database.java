@@ -1,6 +1,5 @@
 package dev.effectcert.reference.store;
 
-import dev.effectcert.protocol.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,10 +19,12 @@ import org.rocksdb.RocksObject;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** JSON values under text keys in RocksDB. Writes are visible at once, and durable, in order, after {@link #syncLog}. */
+/** {@link StoredValues} under text keys in RocksDB. Writes are visible at once, and durable, in order, after {@link #syncLog}. */
 final class Database implements AutoCloseable {
     private static final String FORMAT_KEY = "format";
-    private static final int FORMAT_VERSION = 1;
+    /** Decimal text, which every version can read. */
+    private static final String FORMAT_VERSION = "2";
+
     // An insertion into a larger skip list spends most of its time on cache misses.
     private static final long MEMTABLE_BYTES = 8 << 20;
     private static final int MAX_MEMTABLES = 32;
@@ -52,16 +53,22 @@ final class Database implements AutoCloseable {
         writeOptions = new WriteOptions();
         pendingWrites = new WriteBatch();
         rocks = RocksDB.open(options, directory.resolve("rocksdb").toString());
-        int version = readValue(FORMAT_KEY, Integer.class).orElse(FORMAT_VERSION);
-        if (version != FORMAT_VERSION) {
+        String version = readBytes(FORMAT_KEY)
+                .map(bytes -> new String(bytes, StandardCharsets.UTF_8))
+                .orElse(FORMAT_VERSION);
+        if (!version.equals(FORMAT_VERSION)) {
             close();
             throw new IOException(directory + " has format version " + version + ", but expected " + FORMAT_VERSION);
         }
-        writeValue(FORMAT_KEY, FORMAT_VERSION);
+        writeBytes(FORMAT_KEY, FORMAT_VERSION.getBytes(StandardCharsets.UTF_8));
     }
 
     void writeValue(String key, Object value) throws RocksDBException {
-        pendingWrites.put(key.getBytes(StandardCharsets.UTF_8), Json.encode(value));
+        writeBytes(key, StoredValues.encodeValue(value));
+    }
+
+    void writeBytes(String key, byte[] bytes) throws RocksDBException {
+        pendingWrites.put(key.getBytes(StandardCharsets.UTF_8), bytes);
         hasUnsyncedWrites = true;
     }
 
@@ -71,9 +78,7 @@ final class Database implements AutoCloseable {
     }
 
     <T> Optional<T> readValue(String key, Class<T> type) throws RocksDBException {
-        applyPendingWrites();
-        return Optional.ofNullable(rocks.get(key.getBytes(StandardCharsets.UTF_8)))
-                .map(json -> Json.decode(json, type));
+        return readBytes(key).map(bytes -> StoredValues.decodeValue(bytes, type));
     }
 
     /** Returns the values whose key starts with {@code prefix}, by the rest of their key. */
@@ -86,7 +91,7 @@ final class Database implements AutoCloseable {
                 if (!key.startsWith(prefix)) {
                     break;
                 }
-                values.put(key.substring(prefix.length()), Json.decode(iterator.value(), type));
+                values.put(key.substring(prefix.length()), StoredValues.decodeValue(iterator.value(), type));
             }
             iterator.status();
         }
@@ -109,6 +114,11 @@ final class Database implements AutoCloseable {
     public void close() {
         rocks.close();
         List.of(pendingWrites, writeOptions, options, filter).forEach(RocksObject::close);
+    }
+
+    private Optional<byte[]> readBytes(String key) throws RocksDBException {
+        applyPendingWrites();
+        return Optional.ofNullable(rocks.get(key.getBytes(StandardCharsets.UTF_8)));
     }
 
     private void applyPendingWrites() throws RocksDBException {

@@ -149,7 +149,15 @@ record RecordLayout<T>(Class<T> type, Function<T, List<?>> fields, Function<Mess
             new RecordLayout<>(
                     DeleteSchedule.class,
                     request -> List.of(request.scheduleId()),
-                    reader -> new DeleteSchedule(reader.readString())));
+                    reader -> new DeleteSchedule(reader.readString())),
+            new RecordLayout<>(
+                    Row.class,
+                    row -> List.of(row.owner(), row.epoch(), row.completed(), row.waits()),
+                    reader -> new Row(
+                            reader.readString(),
+                            reader.readField(Long.class),
+                            reader.readField(Boolean.class),
+                            reader.readList(Wait.class))));
 
     List<?> listFields(Object record) {
         return fields.apply(type.cast(record));

@@ -59,9 +59,14 @@ public final class StoreServer implements AutoCloseable {
 
     /** Serves on the port and the data directory of the process environment. */
     public static void startService(StorePolicy policy) throws IOException, RocksDBException {
-        HostEnvironment environment = HostEnvironment.readProcessEnvironment();
+        startService(HostEnvironment.readProcessEnvironment(), policy);
+    }
+
+    public static StoreServer startService(HostEnvironment environment, StorePolicy policy)
+            throws IOException, RocksDBException {
         StoreServer server = new StoreServer(environment.getListenAddress(), environment.getDataDirectory(), policy);
         System.out.println("store is listening on port " + server.getPort());
+        return server;
     }
 
     public int getPort() {

@@ -1,6 +1,5 @@
 package dev.effectcert.reference.store;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.effectcert.protocol.RecurringSchedule;
 import dev.effectcert.protocol.Workflow;
 import java.time.Duration;
@@ -25,20 +24,6 @@ final class WorkflowTable {
     private final Map<String, Row> incompleteRows = new HashMap<>();
     // A first claim, the usual one, thus reads nothing from the database.
     private final Map<String, Workflow> unclaimedDefinitions = new HashMap<>();
-
-    record Row(
-            String owner,
-            long epoch,
-            boolean completed,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Wait> waits) {
-        Row {
-            waits = Objects.requireNonNullElse(waits, List.of());
-        }
-
-        boolean isSuspended() {
-            return owner.isEmpty() && !waits.isEmpty();
-        }
-    }
 
     WorkflowTable(Database database, StorePolicy policy, LongSupplier clockNs) throws RocksDBException {
         this.database = database;

@@ -159,8 +159,8 @@ class WorkflowTableTest {
 
     @Test
     void shouldRefuseUnknownFormatVersion() throws Exception {
-        database.writeValue("format", 2);
-        assertThatThrownBy(this::restartStore).hasMessageContaining("format version 2");
+        database.writeBytes("format", new byte[] {'1'});
+        assertThatThrownBy(this::restartStore).hasMessageContaining("format version 1");
     }
 
     private void restartStore() throws Exception {
