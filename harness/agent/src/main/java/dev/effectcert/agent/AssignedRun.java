@@ -73,6 +73,10 @@ final class AssignedRun implements AutoCloseable {
         return agent.commits();
     }
 
+    CellCapacity getCapacity() {
+        return agent.capacity();
+    }
+
     Credentials getCredentials() {
         return agent.credentials();
     }

@@ -106,7 +106,8 @@ final class TaskSession implements AutoCloseable {
                     // No fresh cell follows a special one that does not start, since its kind is then taken for the
                     // cause.
                     order.items().getFirst().isOrdinary() ? 1 : 2);
-            context = new RunContext(share, plan, gateway, tasks, workspace.getVertx(), startPolicy);
+            context = new RunContext(
+                    share, plan, gateway, tasks, workspace.getVertx(), startPolicy, run.getCapacity()::noteStarvation);
             work = workFactory.apply(context, hooks);
         } catch (RuntimeException e) {
             var _ = gateway.close();

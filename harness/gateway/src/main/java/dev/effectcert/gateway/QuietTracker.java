@@ -84,7 +84,9 @@ final class QuietTracker {
             // Hosts that cannot reach their services are silent, while canaries still pass.
             case AgentStalled stall -> labStallCount += deductLongStall(stall.durationNs(), timeNs) ? 1 : 0;
             // So is a host that hangs.
-            case HostStalled stall when !hasJumped(cell) -> deductLongStall(stall.durationNs(), timeNs);
+            case HostStalled stall
+            when !hasJumped(cell) ->
+                labStallCount += deductLongStall(stall.durationNs(), timeNs) && stall.starvedNs() != null ? 1 : 0;
             // So is an engine that cannot commit.
             case DiskStalled stall -> {
                 deductStall(stall.durationNs(), timeNs);
@@ -112,7 +114,7 @@ final class QuietTracker {
         return longStallCount;
     }
 
-    /** Counts the stalls of the lab that were deducted. That of a host alone may be the engine's. */
+    /** Counts the stalls of the lab that were deducted. That of a host that was not starved may be the engine's. */
     long getLabStallCount() {
         return labStallCount;
     }

@@ -186,16 +186,18 @@ class ExperimentJudgeTest {
                 .isOne();
     }
 
-    @Test
-    void shouldDiscardForHostStallOnlyBeforeTheFault() {
+    @ParameterizedTest
+    @CsvSource({"false, EXPERIMENT_NOT_LANDED", "true, EXPERIMENT_DISTURBED"})
+    void shouldDiscardForHostStallOnlyBeforeTheFault(boolean isStarved, Reason expected) {
+        HostStalled stall = new HostStalled(B, STALL_NS, isStarved ? STALL_NS / 2 : null);
         cell.startExperiment(SINGLE)
-                .addEvents(new HostStalled(B, STALL_NS))
+                .addEvents(stall)
                 .submitAgain(0)
                 .sendEffect(A, "first")
                 .endExperiment();
-        assertReason(Requirement.SINGLE_EFFECT, Reason.EXPERIMENT_NOT_LANDED);
+        assertReason(Requirement.SINGLE_EFFECT, expected);
 
-        startSingle().advanceTime(1000).addEvents(new HostStalled(B, STALL_NS)).endExperiment();
+        startSingle().advanceTime(1000).addEvents(stall).endExperiment();
         assertThat(history.judgeReasons()).isEmpty();
     }
 

@@ -7,11 +7,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.effectcert.evidence.event.DeliveryEvent.ReadingPaused;
+import dev.effectcert.evidence.event.HostEvent.HostStalled;
 import dev.effectcert.evidence.event.Phase;
 import dev.effectcert.evidence.event.RunEvent.AgentStalled;
 import dev.effectcert.evidence.event.RunEvent.DiskDelayed;
 import dev.effectcert.evidence.event.RunEvent.DiskStalled;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
+import dev.effectcert.evidence.event.RunEvent.SchedulingDelayed;
 import dev.effectcert.evidence.event.RunEvent.StartFailed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import java.util.List;
@@ -58,6 +60,62 @@ class LabStallTest {
         }
 
         script.assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3000, , UNDETERMINED_REPEAT",
+        "3000, 2000, REPEAT_DURING_LAB_NOISE",
+        "11, , UNJUSTIFIED_REPEAT",
+        "11, 2000, UNJUSTIFIED_REPEAT"
+    })
+    void shouldChargeADoubtToTheLabIfItStarvedTheHostButExcuseNothing(long repeatMs, Long starvedMs, Reason expected) {
+        RepeatScripts.scriptRepeat(repeatMs)
+                .addEvent(
+                        2900,
+                        new HostStalled(
+                                A,
+                                MILLISECONDS.toNanos(2880),
+                                starvedMs == null ? null : MILLISECONDS.toNanos(starvedMs)))
+                .assertRepeat(expected);
+    }
+
+    @Test
+    void shouldBlameAHostThatHungWhileOnlyOthersWereStarved() {
+        RepeatScripts.scriptRepeat(3000)
+                .stallHost(A, 20, 2900)
+                .addEvent(2900, new HostStalled(History.C, MILLISECONDS.toNanos(2880), MILLISECONDS.toNanos(2000)))
+                .addEvent(2000, new SchedulingDelayed(MILLISECONDS.toNanos(2000), MILLISECONDS.toNanos(1900)))
+                .assertRepeat(Reason.UNDETERMINED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, 2000, 1500, REPEAT_DURING_LAB_NOISE",
+        "true, 2000, 300, UNDETERMINED_REPEAT",
+        "true, 9000, 1500, UNDETERMINED_REPEAT",
+        "false, 2000, 1500, UNJUSTIFIED_REPEAT"
+    })
+    void shouldChargeAWaitForAServiceToTheLabOnlyWhileItsProcessorsWereOverloaded(
+            boolean hasWait, long delayEndMs, long delayMs, Reason expected) {
+        var script = RepeatScripts.scriptRepeat(3000)
+                .addEvent(delayEndMs, new SchedulingDelayed(MILLISECONDS.toNanos(2000), MILLISECONDS.toNanos(delayMs)));
+        if (hasWait) {
+            script.delayService(A, "commit", 200, 2900, 900);
+        }
+
+        script.assertRepeat(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({", HORIZON_EXCEEDED", "8000000000, HARNESS_STALLED"})
+    void shouldChargeALateResendToTheLabIfItStarvedTheHost(Long starvedNs, Reason expected) {
+        History.create()
+                .scriptLoadStep()
+                .sendEffect(A, "first", 0, 9000)
+                .completeWorkflow(100)
+                .addEvent(8900, new HostStalled(A, MILLISECONDS.toNanos(8700), starvedNs))
+                .assertReasons(BOUNDED_REDELIVERY, expected);
     }
 
     @Test

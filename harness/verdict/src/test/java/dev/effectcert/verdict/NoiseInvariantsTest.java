@@ -58,8 +58,10 @@ class NoiseInvariantsTest {
         Outcome previous = script.history.judgeRun().outcome();
         Set<Outcome> permittedBlocks = EnumSet.noneOf(Outcome.class);
         for (int index = 0; index < 5; index++) {
-            permittedBlocks.add(
-                    addNoise(script, random) instanceof AgentStalled ? Outcome.RUNNER_BLOCKED : Outcome.BLOCKED);
+            Event noise = addNoise(script, random);
+            boolean isOfLab =
+                    noise instanceof AgentStalled || (noise instanceof HostStalled stall && stall.starvedNs() != null);
+            permittedBlocks.add(isOfLab ? Outcome.RUNNER_BLOCKED : Outcome.BLOCKED);
             Outcome outcome = script.history.judgeRun().outcome();
             if (outcome != previous) {
                 assertThat(outcome).as("the block of a party that made noise").isIn(permittedBlocks);
@@ -106,7 +108,8 @@ class NoiseInvariantsTest {
         long durationNs = TimeUnit.MILLISECONDS.toNanos(durationMs);
         Event noise = switch (random.nextInt(7)) {
             case 0 -> new AgentStalled(durationNs);
-            case 1, 2 -> new HostStalled(sender, durationNs);
+            case 1 -> new HostStalled(sender, durationNs);
+            case 2 -> new HostStalled(sender, durationNs, durationNs / 2);
             case 3, 4 -> new StatusDelayed(sender, durationNs);
             default -> new ServiceDelayed(sender, "renew", durationNs, durationNs);
         };

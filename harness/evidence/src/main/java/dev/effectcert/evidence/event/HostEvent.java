@@ -26,8 +26,16 @@ public sealed interface HostEvent extends Event {
      * The host sent nothing during the {@code durationNs} before this record, which exceeds {@link
      * dev.effectcert.plan.Plan#getStallThreshold}. A ready host is provably running outside these intervals. Before
      * version 0.3.0, only replies to health checks counted as traffic.
+     *
+     * @param starvedNs how long the machine denied the host a processor meanwhile; null unless that was a large part of the stall. It
+     *     only says whose noise the stall was
      */
-    record HostStalled(Sender sender, long durationNs) implements HostEvent {}
+    record HostStalled(
+            Sender sender, long durationNs, @Nullable Long starvedNs) implements HostEvent {
+        public HostStalled(Sender sender, long durationNs) {
+            this(sender, durationNs, null);
+        }
+    }
 
     /**
      * Throughout the {@code durationNs} before this record, the host was waiting for a service or a peer to answer a

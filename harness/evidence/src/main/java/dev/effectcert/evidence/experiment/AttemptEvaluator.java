@@ -91,7 +91,7 @@ final class AttemptEvaluator {
                 || period.startNs() >= records.getLast().timeNs()) {
             return false;
         }
-        return period.status() == Status.LAB_NOISE
+        return !period.isInEngine()
                 || (period.endNs() > findTestStartNs()
                         && records.stream()
                                 .noneMatch(record ->

@@ -2,7 +2,6 @@ package dev.effectcert.experiment.cell;
 
 import dev.effectcert.supervisor.Machine;
 import dev.effectcert.supervisor.sandbox.Sandbox;
-import dev.effectcert.supervisor.task.Waits;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -50,7 +49,6 @@ public final class CellCapacity {
     private static final double MAX_DESCRIPTOR_USAGE_FOR_REUSE = 0.86;
     // A retired cell frees its descriptors only after its quiet window, so the others must stop growing meanwhile.
     private static final double MAX_DESCRIPTOR_USAGE_FOR_JOB = 0.9;
-    private static final Duration SLOT_POLL_INTERVAL = Duration.ofMillis(250);
 
     private final int maxCellCount;
     private final Machine machine;
@@ -58,6 +56,7 @@ public final class CellCapacity {
     private final DoubleSupplier loadMeter;
     private final DoubleSupplier slowdownMeter;
     private final StallBackoff backoff;
+    private final StarvationLimit starvationLimit;
     private final Set<CellTask> cells = new HashSet<>();
     private final Set<MainTask> mainTasks = new HashSet<>();
     private double meanLoad;
@@ -65,8 +64,6 @@ public final class CellCapacity {
     private volatile double meanSlowdown = 1;
     /** The available memory when the agent last had no cell. */
     private long baselineBytes;
-
-    private int busyLimit = 1;
 
     /**
      * What the agent offers until its next measurement.
@@ -81,7 +78,6 @@ public final class CellCapacity {
         STARTING,
         WORKING,
         IDLE,
-        /** It repeats attempts before its quiet window, of which the coordinator does not know. */
         FINISHING
     }
 
@@ -122,15 +118,6 @@ public final class CellCapacity {
             return state != State.IDLE;
         }
 
-        /** Blocks until a slot is free, and runs {@code attempt} in it. */
-        public void runInSlot(Runnable attempt) {
-            while (!takeSlot(this)) {
-                Waits.sleepFor(SLOT_POLL_INTERVAL);
-            }
-            attempt.run();
-            state = State.IDLE;
-        }
-
         @Override
         public void close() {
             synchronized (CellCapacity.this) {
@@ -162,11 +149,16 @@ public final class CellCapacity {
     }
 
     public CellCapacity(int maxCellCount, Machine machine, LongSupplier freeDiskBytes) {
+        this(maxCellCount, machine, freeDiskBytes, System::nanoTime);
+    }
+
+    CellCapacity(int maxCellCount, Machine machine, LongSupplier freeDiskBytes, LongSupplier clock) {
         this.maxCellCount = maxCellCount;
         this.machine = machine;
         this.freeDiskBytes = freeDiskBytes;
         loadMeter = machine.createLoadMeter();
-        backoff = new StallBackoff(machine.getCoreCount(), System::nanoTime);
+        backoff = new StallBackoff(machine.getCoreCount(), clock);
+        starvationLimit = new StarvationLimit(machine.getCoreCount(), clock);
         slowdownMeter = machine.createSlowdownMeter();
     }
 
@@ -184,6 +176,11 @@ public final class CellCapacity {
         MainTask task = new MainTask();
         mainTasks.add(task);
         return task;
+    }
+
+    /** Notes that a host of any run, in a cell or not, has come near a stall for lack of a processor. Does not block. */
+    public void noteStarvation() {
+        starvationLimit.noteStarvation();
     }
 
     /** Throws {@link IllegalStateException} if not even one cell fits. */
@@ -207,11 +204,12 @@ public final class CellCapacity {
         boolean hasRoomForJob = load < computeLoadLimit(MIN_IDLE_SHARE_FOR_JOB)
                 && meanSlowdown < MAX_SLOWDOWN_FOR_JOB
                 && descriptorUsage < MAX_DESCRIPTOR_USAGE_FOR_JOB;
-        busyLimit = Math.clamp(
+        int busyLimit = Math.clamp(
                 hasRoomForJob ? Math.min(busyCount + getMaxStartingCount(), backoff.computeLimit()) : 0,
                 Math.min(getMinBusyCount(), maxCellCount),
                 maxCellCount);
-        int slotCount = Math.max(1, busyLimit - countCells(State.FINISHING));
+        // No minimum holds against this limit.
+        int slotCount = Math.clamp(starvationLimit.updateLimit(busyCount, meanSlowdown), 1, Math.max(1, busyLimit));
         double spareShare = SPARE_LOAD_LIMIT - Math.max(load, meanLoad);
         return new Offer(
                 slotCount,
@@ -225,14 +223,6 @@ public final class CellCapacity {
                 ? 0
                 : countCells(State.WORKING)
                         + (int) Math.ceil(spareShare * machine.getCoreCount() / CORES_PER_STARTING_CELL);
-    }
-
-    private synchronized boolean takeSlot(CellTask cell) {
-        boolean isFree = countBusyCells() < busyLimit;
-        if (isFree) {
-            cell.state = State.FINISHING;
-        }
-        return isFree;
     }
 
     private int countAdmittedStarts(int busyCount, boolean hasSpareProcessors) {

@@ -64,7 +64,13 @@ final class CheckDeployment implements AutoCloseable {
                 hooks,
                 (eventLoop, _) -> log.openWriter(eventLoop));
         context = new RunContext(
-                share, plan, gateway, new TaskScope(failure -> taskFailure = failure), vertx, StartPolicy.SINGLE_ROUND);
+                share,
+                plan,
+                gateway,
+                new TaskScope(failure -> taskFailure = failure),
+                vertx,
+                StartPolicy.SINGLE_ROUND,
+                () -> {});
         deployment = context.createMainDeployment(directory, sandbox, HOSTS.size());
         proxy = context.openProxy(deployment, new JsonClient(vertx, credentials), Duration.ZERO);
         linkLog = new LinkLog(new Topology(manifest, HOSTS.size()));

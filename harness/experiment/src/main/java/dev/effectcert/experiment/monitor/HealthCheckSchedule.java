@@ -24,6 +24,11 @@ final class HealthCheckSchedule {
         return Duration.ofNanos(2 * minLatencyNs > minIntervalNs ? 2 * minIntervalNs : minIntervalNs);
     }
 
+    /** Returns a silence that a host reaches only if its response to a check is late. */
+    synchronized Duration getOverdueSilence() {
+        return getInterval().plusNanos(minIntervalNs / 2);
+    }
+
     /** Returns the time until the next check of a host that has sent nothing for {@code silence}. */
     synchronized Duration computeDelay(Duration silence) {
         return isProvenAlive(silence) ? getInterval().minus(silence) : getInterval();

@@ -6,14 +6,18 @@ import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.proxy.HostLinks;
 import dev.effectcert.proxy.monitor.LinkMonitor;
 import dev.effectcert.proxy.monitor.RequestProfile;
+import dev.effectcert.supervisor.ProcessorWaitMeter;
 import dev.effectcert.supervisor.engine.HostClient;
 import dev.effectcert.supervisor.engine.Incarnation;
 import dev.effectcert.supervisor.task.TaskScope;
 import dev.effectcert.supervisor.task.Waits;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 
 /** Records the liveness and the link traffic of one host, through all of its incarnations. Thread-safe. */
 public final class HostMonitor {
@@ -43,7 +47,8 @@ public final class HostMonitor {
             Recorder recorder,
             Duration stallThreshold,
             Duration serviceDelayThreshold,
-            boolean hasConnectionOwnership) {
+            boolean hasConnectionOwnership,
+            Runnable starvationListener) {
         this.hasConnectionOwnership = hasConnectionOwnership;
         this.links = links;
         this.client = client;
@@ -51,7 +56,7 @@ public final class HostMonitor {
         this.recorder = recorder;
         this.stallThreshold = stallThreshold;
         this.serviceDelayThreshold = serviceDelayThreshold;
-        stalls = new StallDetector(recorder, stallThreshold);
+        stalls = new StallDetector(recorder, stallThreshold, starvationListener);
         lastLinkCheckNs = recorder.getTimeNs();
         links.schedulePeriodicTask(this::checkLinks, serviceDelayThreshold);
     }
@@ -69,8 +74,8 @@ public final class HostMonitor {
         links.setObserver(monitor);
     }
 
-    /** Checks the health of {@code incarnation}, which has become ready, until it exits. */
-    public void startHealthChecks(Incarnation incarnation, Sender sender) {
+    /** Checks the health of {@code incarnation}, which has become ready, until it exits. {@code processLister} lists its directories in /proc. */
+    public void startHealthChecks(Incarnation incarnation, Sender sender, Supplier<List<Path>> processLister) {
         stalls.startDetection(sender);
         HealthCheckSchedule schedule = new HealthCheckSchedule(stallThreshold);
         tasks.startTask(() -> {
@@ -80,6 +85,8 @@ public final class HostMonitor {
                 if (!incarnation.hasExited() && schedule.tryStartCheck(stalls.measureSilence())) {
                     checkHealth(incarnation, sender, schedule);
                 }
+                stalls.measureWaitsIfSilent(
+                        schedule.getOverdueSilence(), () -> new ProcessorWaitMeter(processLister.get()));
             }
         });
     }

@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param namePrefix begins the name of each process, and so those of its log and its directories
  * @param sharesNetwork whether the processes run in the machine's network and file system, for lack of namespaces
  * @param requestTimeout that of each request to a host
+ * @param starvationListener see {@link RunContext}
  */
 public record DeploymentContext(
         String namePrefix,
@@ -22,4 +23,5 @@ public record DeploymentContext(
         Duration serviceDelayThreshold,
         DeploymentGateway gateway,
         TaskScope tasks,
-        Vertx vertx) {}
+        Vertx vertx,
+        Runnable starvationListener) {}

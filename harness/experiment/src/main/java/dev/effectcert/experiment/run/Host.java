@@ -82,7 +82,8 @@ public final class Host extends Supervisor {
                 recorder,
                 context.stallThreshold(),
                 context.serviceDelayThreshold(),
-                context.manifest().hasConnectionOwnership());
+                context.manifest().hasConnectionOwnership(),
+                context.starvationListener());
     }
 
     public int getIndex() {
@@ -167,7 +168,7 @@ public final class Host extends Supervisor {
     protected void onReady(Incarnation incarnation) {
         Sender sender = new Sender(index, incarnation.getNumber());
         recorder.recordEvent(new HostReady(sender));
-        monitor.startHealthChecks(incarnation, sender);
+        monitor.startHealthChecks(incarnation, sender, this::listProcessDirectories);
     }
 
     @Override

@@ -21,9 +21,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** What every part of an agent's run needs. */
+/**
+ * What every part of an agent's run needs.
+ *
+ * @param starvationListener is run, also on event loops, when a host has waited for a processor for too much of its stall threshold
+ */
 public record RunContext(
-        RunShare share, Plan plan, Gateway gateway, TaskScope tasks, Vertx vertx, StartPolicy startPolicy) {
+        RunShare share,
+        Plan plan,
+        Gateway gateway,
+        TaskScope tasks,
+        Vertx vertx,
+        StartPolicy startPolicy,
+        Runnable starvationListener) {
     public void recordEvent(Event event) {
         gateway.getRecorder().recordEvent(event);
     }
@@ -73,7 +83,8 @@ public record RunContext(
                 plan.getServiceDelayThreshold(),
                 deploymentGateway,
                 deploymentTasks,
-                vertx);
+                vertx,
+                starvationListener);
     }
 
     public List<Integer> listOwnHosts() {

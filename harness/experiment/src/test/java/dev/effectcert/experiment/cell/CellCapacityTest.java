@@ -12,12 +12,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CellCapacityTest {
     private final FakeMachine machine = new FakeMachine();
     private double sandboxUsage;
     private long freeDiskMib = 100_000;
-    private final CellCapacity capacity = new CellCapacity(24, machine, () -> freeDiskMib << 20);
+    private long nowSeconds;
+    private final CellCapacity capacity = new CellCapacity(
+            24,
+            machine,
+            () -> freeDiskMib << 20,
+            () -> Duration.ofSeconds(nowSeconds).toNanos());
     private final CellCapacity.MainTask mainTask = capacity.addMainTask();
 
     @BeforeEach
@@ -72,6 +79,40 @@ class CellCapacityTest {
         stalledCell.noteLabStall();
 
         assertThat(capacity.measureOffer().slotCount()).isLessThan(20);
+    }
+
+    @Test
+    void shouldStartNoJobWhileHostsStarveWhateverTheMinimumOfItsMainTasks() {
+        mainTask.setAwaitingScenarios(true);
+        capacity.addMainTask().setAwaitingScenarios(true);
+        List<CellCapacity.CellTask> cells =
+                Stream.generate(capacity::addCellTask).limit(12).toList();
+
+        for (int busyCount = cells.size(); busyCount > 1; busyCount--) {
+            capacity.noteStarvation();
+            assertThat(capacity.measureOffer().slotCount()).isLessThan(busyCount);
+            cells.get(busyCount - 1).setState(State.IDLE);
+            nowSeconds++;
+        }
+
+        capacity.noteStarvation();
+        assertThat(capacity.measureOffer().slotCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 16", "1.2, 24"})
+    void shouldRecoverFromStarvationSlowlyOnlyWhileThreadsStillWait(double slowdown, int expectedSlotCount) {
+        machine.slowdown = slowdown;
+        addCells(20, State.WORKING);
+        IntStream.range(0, 30).forEach(_ -> capacity.measureOffer());
+        capacity.noteStarvation();
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(15);
+        nowSeconds = 2;
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(15);
+
+        nowSeconds = 4;
+
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(expectedSlotCount);
     }
 
     @Test
@@ -230,18 +271,6 @@ class CellCapacityTest {
         machine.descriptorUsage = 0.89;
         assertThat(capacity.measureOffer().slotCount()).isEqualTo(14);
         machine.descriptorUsage = 0.9;
-        assertThat(capacity.measureOffer().slotCount()).isEqualTo(4);
-    }
-
-    @Test
-    void shouldWithholdTheSlotOfCellThatRepeatsAnAttempt() {
-        machine.processorLoad = 1;
-        CellCapacity.CellTask cell = capacity.addCellTask();
-        cell.setState(State.IDLE);
-        assertThat(capacity.measureOffer().slotCount()).isEqualTo(4);
-
-        cell.runInSlot(() -> assertThat(capacity.measureOffer().slotCount()).isEqualTo(3));
-
         assertThat(capacity.measureOffer().slotCount()).isEqualTo(4);
     }
 

@@ -11,6 +11,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StallDetectorTest {
@@ -18,7 +19,8 @@ class StallDetectorTest {
     private static final Duration THRESHOLD = Duration.ofNanos(500);
 
     private final FakeRecorder recorder = new FakeRecorder();
-    private final StallDetector detector = new StallDetector(recorder, THRESHOLD);
+    private int starvationCount;
+    private final StallDetector detector = new StallDetector(recorder, THRESHOLD, () -> starvationCount++);
     private final HealthCheckSchedule schedule = new HealthCheckSchedule(THRESHOLD);
 
     @BeforeEach
@@ -33,6 +35,29 @@ class StallDetectorTest {
         sendTraffic(SENDER, 1800);
 
         assertThat(recorder.events).containsExactly(new HostStalled(SENDER, 1200));
+    }
+
+    /** The measurement covers the last 900 of 1,200 ns, of which an ordinary virtual machine loses up to 135. */
+    @ParameterizedTest
+    @CsvSource({"0, ", "135, ", "300, 300"})
+    void shouldRecordAStallAsStarvationOnlyIfTheHostWaitedForMuchOfIt(long waitNs, Long expectedStarvedNs) {
+        measureWaits(300, waitNs);
+        sendTraffic(SENDER, 1200);
+        sendTraffic(SENDER, 2400);
+
+        assertThat(recorder.events)
+                .containsExactly(new HostStalled(SENDER, 1200, expectedStarvedNs), new HostStalled(SENDER, 1200));
+        assertThat(starvationCount).isEqualTo(expectedStarvedNs == null ? 0 : 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 200, 0", "300, 99, 0", "300, 100, 1"})
+    void shouldReportStarvationBeforeItCausesAStall(long measurementNs, long waitNs, int expectedCount) {
+        measureWaits(measurementNs, waitNs);
+        sendTraffic(SENDER, 450);
+
+        assertThat(recorder.events).isEmpty();
+        assertThat(starvationCount).isEqualTo(expectedCount);
     }
 
     @Test
@@ -88,6 +113,11 @@ class StallDetectorTest {
         assertThat(schedule.tryStartCheck(Duration.ofSeconds(1))).isTrue();
         assertThat(schedule.tryStartCheck(Duration.ofSeconds(1))).isTrue();
         assertThat(schedule.tryStartCheck(Duration.ofSeconds(1))).isFalse();
+    }
+
+    private void measureWaits(long timeNs, long waitNs) {
+        recorder.timeNs = timeNs;
+        detector.measureWaitsIfSilent(schedule.getOverdueSilence(), () -> () -> waitNs);
     }
 
     private void sendTraffic(Sender sender, long timeNs) {

@@ -99,7 +99,10 @@ final class FaultDescriber {
                         stall.sender(),
                         Kind.FAULT,
                         "stall",
-                        "showed no sign of running for " + formatNanos(stall.durationNs()));
+                        "showed no sign of running for " + formatNanos(stall.durationNs())
+                                + (stall.starvedNs() == null
+                                        ? ""
+                                        : ", and waited " + formatNanos(stall.starvedNs()) + " for a processor"));
             // A busy machine has dozens of these, which would hide the repeat in a diagram.
             case ServiceDelayed delay ->
                 new EventText(

@@ -37,8 +37,8 @@ record BoundedRedeliveryChecker(RunHistory history, EffectCounter effects, List<
     /** Noise excuses no late resend, and proves no violation. */
     private Finding describeDoubt(StepRecords step, Finding finding) {
         // A stall of the lab also shows as a silent host or a slow service, so it counts if it suffices or is needed.
-        boolean isLabNoise = !hasFindings(step, kind -> !kind.isNoise() || kind.isLabStall())
-                || hasFindings(step, kind -> !kind.isLabStall());
+        boolean isLabNoise = !hasFindings(step, kind -> !kind.isNoise() || kind.isLabNoise())
+                || hasFindings(step, kind -> !kind.isLabNoise());
         return new Finding(
                 isLabNoise ? Reason.HARNESS_STALLED : Reason.HORIZON_EXCEEDED,
                 finding.step(),

@@ -11,6 +11,7 @@ import dev.effectcert.verdict.timeline.TimeRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the periods in which the silence on {@code agent} proves nothing, and which therefore prolong its quiet window. */
@@ -35,9 +36,7 @@ record WindowStalls(RunHistory history, int agent) {
     /** Returns the shortest window whose idle part ends at {@code idleEndNs}. */
     Window findWindow(long idleEndNs, long sealNs, boolean requiresHosts) {
         List<Stall> candidates = Stream.of(
-                        streamCanaryGaps(),
-                        streamAgentStalls(),
-                        streamHostStalls().filter(_ -> requiresHosts))
+                        streamCanaryGaps(), streamAgentStalls(), streamHostStalls(_ -> requiresHosts))
                 .flatMap(stalls -> stalls)
                 .toList();
         Duration lapse = history.run().profile().windows().canaryLapse();
@@ -54,10 +53,11 @@ record WindowStalls(RunHistory history, int agent) {
         }
     }
 
-    /** Returns a stall of a host in {@code period} that no stall of the agent, which makes every host look silent, accounts for. */
+    /** Returns a stall of a host in {@code period} that is due neither to starvation nor to a stall of the agent. */
     Optional<String> findHostOnlyStall(TimeRange period, Duration threshold) {
         return period.subtractRanges(streamAgentStalls().map(Stall::period).toList()).stream()
-                .flatMap(part -> streamHostStalls().filter(stall -> stall.exceedsThreshold(part, threshold)))
+                .flatMap(part -> streamHostStalls(stall -> stall.starvedNs() == null)
+                        .filter(stall -> stall.exceedsThreshold(part, threshold)))
                 .map(Stall::description)
                 .findFirst();
     }
@@ -93,12 +93,13 @@ record WindowStalls(RunHistory history, int agent) {
     }
 
     /** A hung host sends no duplicate. The harness's own jump of the clocks can hang one. */
-    private Stream<Stall> streamHostStalls() {
+    private Stream<Stall> streamHostStalls(Predicate<HostStalled> filter) {
         if (history.log().listEvents(ExperimentStarted.class).stream()
                 .anyMatch(start -> start.event().experiment().hasClockJump())) {
             return Stream.empty();
         }
         return history.log().listEvents(HostStalled.class, agent).stream()
+                .filter(stall -> filter.test(stall.event()))
                 .map(stall -> createStall(
                         stall,
                         stall.event().durationNs(),

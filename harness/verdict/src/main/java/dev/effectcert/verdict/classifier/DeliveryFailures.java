@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeliveryFailures {
     private static final Set<Kind> LAB_DELAYS = Set.of(Kind.AGENT_STALL, Kind.LATE_ACK, Kind.WITNESS_PARTITION);
-    private static final Set<Kind> HOST_DELAYS = Set.of(Kind.HOST_STALL, Kind.PAUSE);
+    private static final Set<Kind> HOST_DELAYS = Set.of(Kind.HOST_STALL, Kind.HOST_STARVATION, Kind.PAUSE);
 
     /** The resolution of the periods in which a host waited for acks. */
     private static final long SLOW_ACK_RESOLUTION_NS = Duration.ofSeconds(1).toNanos();

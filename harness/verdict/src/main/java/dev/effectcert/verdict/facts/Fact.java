@@ -80,6 +80,8 @@ public record Fact(
         AGENT_STALL(Category.UNREACHABLE, POSSIBLE, "a stall of the lab's agent of %s"),
         DISK_STALL(Category.UNREACHABLE, POSSIBLE, "a stall of the lab's disk of %s"),
         HOST_STALL(Category.UNREACHABLE, POSSIBLE, "%s without any traffic from the host"),
+        /** Every rule reads it as a {@link #HOST_STALL}. It differs only in whose noise it is. */
+        HOST_STARVATION(Category.UNREACHABLE, POSSIBLE, "%s in which the lab starved the host of processor time"),
         SERVICE_DELAY(Category.UNREACHABLE, POSSIBLE, "%s of waiting for a service"),
         STATUS_DELAY(Category.UNREACHABLE, POSSIBLE, "%s of slow status requests"),
         /** It hit a member that can have pushed the step unseen, or that can lead the lock service of a pushing server. */
@@ -135,6 +137,8 @@ public record Fact(
         /** From a member's call that named the workflow until the end of its connection, by which it had not finished. */
         INTERRUPTED_CALL(
                 Category.CONDITION, PROVEN, "a call whose connection ended after %s while the host was unreachable"),
+        /** Only says whose noise a wait was. */
+        SCHEDULING_DELAY(Category.CONDITION, POSSIBLE, "%s that the lab's threads waited for a processor"),
         CLOCK_SKEW(Category.CONDITION, PROVEN, "a wall clock that the harness had skewed"),
         /** From the first idle connection that a fault ended, for as long as the process lives. */
         STALE_POOL(
@@ -191,6 +195,14 @@ public record Fact(
 
         public boolean isLabStall() {
             return this == AGENT_STALL || this == DISK_STALL;
+        }
+
+        public boolean isHostStall() {
+            return this == HOST_STALL || this == HOST_STARVATION;
+        }
+
+        public boolean isLabNoise() {
+            return isLabStall() || this == HOST_STARVATION;
         }
 
         /** Returns whether this kind can only raise doubt, and never explains a repeat. */

@@ -79,7 +79,7 @@ public final class ProcessFactReader {
         addCanaryLapses(plan.getProfile().windows().canaryLapse().toNanos());
         for (Recorded<HostStalled> stall : log.listEvents(HostStalled.class)) {
             facts.addFact(Fact.createMeasured(
-                    Kind.HOST_STALL,
+                    stall.event().starvedNs() == null ? Kind.HOST_STALL : Kind.HOST_STARVATION,
                     stall.event().sender(),
                     stall,
                     stall.event().durationNs()));

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public final class Tolerances {
     /** A shape that waited for this share of the quiet window, on any host, waits by design. */
     public static final double LONG_POLL_SHARE = 2.0 / 3;
+    /** Threads wait for less of their time on a machine that admits experiments. This only says whose noise a wait was. */
+    public static final double OVERLOAD_DELAY_SHARE = 2.0 / 3;
     /** The matcher recurses once for each execution, so more could overflow the stack. */
     public static final int MAX_EXECUTIONS = 200;
     /** The search is exponential only if many executions have losses. A step of a correct engine needs a few tries. */

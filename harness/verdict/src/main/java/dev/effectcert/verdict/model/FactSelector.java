@@ -222,7 +222,7 @@ final class FactSelector {
         }
         Fact converted = convertFact(fact, agent);
         if (converted.period().getLengthNs() >= 0 && converted.period().overlapsRange(window)) {
-            selected.addAll(converted.kind() == Kind.HOST_STALL ? splitStall(converted) : List.of(converted));
+            selected.addAll(converted.kind().isHostStall() ? splitStall(converted) : List.of(converted));
         }
     }
 

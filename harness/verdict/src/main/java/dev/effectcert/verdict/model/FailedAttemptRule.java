@@ -54,7 +54,7 @@ final class FailedAttemptRule {
     private static List<Fact> listHostDelays(Handover handover) {
         return handover.owner().facts().stream()
                 .filter(delay -> switch (delay.kind()) {
-                    case WITNESS_PARTITION, AGENT_FREEZE, AGENT_STALL, HOST_STALL -> true;
+                    case WITNESS_PARTITION, AGENT_FREEZE, AGENT_STALL, HOST_STALL, HOST_STARVATION -> true;
                     // A resumed sender may see its timer before the ack.
                     case PAUSE ->
                         !handover.needsProof()
