@@ -17,10 +17,15 @@ final class CellTiers {
     private static final int CELLS_PER_ADVANCED_CELL = 2;
 
     private final Map<JobTier, Integer> cellCounts = new EnumMap<>(JobTier.class);
+    private final Map<JobTier, Integer> workingCellCounts = new EnumMap<>(JobTier.class);
     private final Map<JobTier, Integer> itemCounts = new EnumMap<>(JobTier.class);
 
     void addCells(JobTier tier, int count) {
         cellCounts.merge(tier, count, Integer::sum);
+    }
+
+    void addWorkingCell(JobTier tier) {
+        workingCellCounts.merge(tier, 1, Integer::sum);
     }
 
     void addItems(JobTier tier, int count) {
@@ -29,7 +34,15 @@ final class CellTiers {
 
     /** Counts the cells on which an item of {@code tier} erases nothing. */
     int countCellsUpTo(JobTier tier) {
-        return cellCounts.entrySet().stream()
+        return sumUpTo(cellCounts, tier);
+    }
+
+    int countWorkingCellsUpTo(JobTier tier) {
+        return sumUpTo(workingCellCounts, tier);
+    }
+
+    private static int sumUpTo(Map<JobTier, Integer> counts, JobTier tier) {
+        return counts.entrySet().stream()
                 .filter(entry -> !entry.getKey().isAfter(tier))
                 .mapToInt(Map.Entry::getValue)
                 .sum();

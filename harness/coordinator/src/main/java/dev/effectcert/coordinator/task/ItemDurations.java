@@ -16,6 +16,9 @@ public final class ItemDurations {
 
     private static final int ROUND_SIZE = 8;
 
+    /** No manifest tells the time of a step, which is this long in an engine that polls. A needlessly early start costs nothing. */
+    private static final double SLOW_STEP_SECONDS = 0.2;
+
     /**
      * The estimates for one item.
      *
@@ -71,6 +74,10 @@ public final class ItemDurations {
         double attemptSeconds = item.isBatch()
                 ? Math.min(workSeconds, JobDurations.toSeconds(RetryRules.MAX_BATCH_TIME)) + 2 * roundSeconds
                 : roundSeconds;
+        int stepCount = item.listJobs().stream()
+                .mapToInt(job -> job.experiment().workflow().stepCount())
+                .max()
+                .orElse(0);
         boolean isRestaged = item.hasJob(ItemDurations::isRestaged);
         return new Estimate(
                 item,
@@ -80,7 +87,7 @@ public final class ItemDurations {
                 isRestaged,
                 roundSeconds,
                 workSeconds,
-                attemptSeconds + (isRestaged ? roundSeconds : 0));
+                attemptSeconds + (isRestaged ? roundSeconds : 0) + stepCount * SLOW_STEP_SECONDS);
     }
 
     private static boolean isRestaged(Job job) {

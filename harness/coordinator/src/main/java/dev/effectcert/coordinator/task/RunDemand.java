@@ -38,7 +38,7 @@ final class RunDemand {
     /** The work of the queued items for ordinary cells. */
     private double queuedSeconds;
 
-    /** The least work for each ordinary cell at which the run gets a further one. */
+    /** The least work for each working cell at which the run gets a further one. */
     private double minSecondsPerCell;
 
     RunDemand(ScheduledRun run, List<WorkItem> queuedItems, ItemDurations durations) {
@@ -89,6 +89,9 @@ final class RunDemand {
 
     void addRunningItem(WorkItem item) {
         hasRunningItem = true;
+        if (item.isOrdinary()) {
+            tiers.addWorkingCell(getTier(item));
+        }
         hasPendingTrace |= item.isTrace();
     }
 
@@ -115,7 +118,7 @@ final class RunDemand {
                 : tiers.allowsAdvance(getTier(cellItem), tier, hasPendingTrace);
     }
 
-    /** Returns whether a new cell is worth its cost for {@code item}, if a machine has room. */
+    /** Returns whether a new cell is worth its cost for {@code item}. An idle cell does not count, since its machine may have no slot. */
     boolean needsNewCell(WorkItem item) {
         if (!item.isOrdinary() || item.isTrace()) {
             return true;
@@ -123,7 +126,7 @@ final class RunDemand {
         Estimate estimate = durations.estimateItem(item);
         return tiers.allowsAdvance(JobTier.RESTARTING, estimate.tier(), hasPendingTrace)
                 && (estimate.pathSeconds() >= minSecondsPerCell
-                        || queuedSeconds >= minSecondsPerCell * tiers.countCellsUpTo(estimate.tier()));
+                        || queuedSeconds >= minSecondsPerCell * tiers.countWorkingCellsUpTo(estimate.tier()));
     }
 
     private void countQueuedItem(WorkItem item, int change) {

@@ -65,6 +65,8 @@ class RunDemandTest {
                         "finding",
                         0,
                         new Job(CRASH, /* traced= */ false, /* required= */ true, /* prioritized= */ true)),
+                createItem(
+                        new Experiment(new WorkflowShape(200, false, 0, 1, 0), Precondition.NONE, CRASH.injections())),
                 createItem(CRASH, settledCrash),
                 createItem(settledCrash),
                 createItem(CRASH));
@@ -72,9 +74,9 @@ class RunDemandTest {
         assertThat(listOrder(expectedOrder.reversed(), 1)).isEqualTo(expectedOrder);
     }
 
-    /** The slow step takes 22.5 s, and each of the 100 crashes 6.5 s. */
+    /** The slow step takes up to 22.9 s, and each of the 100 crashes 6.5 s. */
     @ParameterizedTest
-    @CsvSource({"30, 100", "31, 0"})
+    @CsvSource({"29, 100", "30, 0"})
     void shouldQueueASurvivedFaultFirstOnceItLastsAsLongAsTheWorkOfEachCell(int cellCount, int expectedIndex) {
         List<WorkItem> items = Stream.concat(Collections.nCopies(100, createItem(CRASH)).stream(), Stream.of(SLOW_STEP))
                 .toList();
@@ -111,10 +113,11 @@ class RunDemandTest {
     /** The 100 crashes take 654 s, and a cell's quiet time is 300 s. */
     @ParameterizedTest
     @CsvSource({"1, 99, true", "2, 8, true", "2, 9, false", "10, 4, true", "10, 5, false"})
-    void shouldAddACellBesideOtherRunsOnlyForEnoughWork(int runCount, int cellCount, boolean isNeeded) {
+    void shouldAddACellBesideOtherRunsOnlyForEnoughWork(int runCount, int workingCellCount, boolean isNeeded) {
         WorkItem crash = createItem(CRASH);
         RunDemand demand = createDemand(Collections.nCopies(100, crash));
-        demand.addOpenCells(crash, cellCount);
+        demand.addOpenCells(crash, 200);
+        Collections.nCopies(workingCellCount, crash).forEach(demand::addRunningItem);
         demand.planOrder(runCount);
 
         assertThat(demand.needsNewCell(crash)).isEqualTo(isNeeded);
