@@ -8,3 +8,5 @@
 4. What breaks at 1,000 hosts?
 
 Questions 1 to 3 use the smallest lab on which two certifications run at once and others wait: eight agents of 8 cores, three witnesses and two coordinators.
+
+A fifth arose from the first runs: can cells work on the agents that have only the hosts of a load, without slowing it or adding noise? It uses a second lab of five agents.

@@ -55,7 +55,10 @@ final class MainWork implements TaskWork {
                 components -> openLoadService(components, agent, outageTimeout));
         tunnels.register(proxy);
         usage = agent.capacity().addMainTask();
-        usage.setLoad(context.listOwnHosts().size(), runner::isStartingWorkflows);
+        // Hosts whose services are on another machine wait for those, and leave processors idle at their full rate.
+        if (context.share().runsServices()) {
+            usage.setLoad(context.listOwnHosts().size(), runner::isStartingWorkflows);
+        }
     }
 
     @Override

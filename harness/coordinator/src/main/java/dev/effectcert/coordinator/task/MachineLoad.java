@@ -17,11 +17,11 @@ final class MachineLoad {
     /** The runs whose load runs here, or is about to. */
     final List<ScheduledRun> loadingRuns = new ArrayList<>();
 
-    /**
-     * Whether a full-size load is still to come here, or has not ended. A cell would delay its start, and then idle through all of it. A
-     * small lab spares only the machine of the services, which bound the load of every member.
-     */
+    /** Whether it has the services of a full-size load that has not ended. A cell would idle through all of that load, and slow it. */
     boolean isSparedFromCells;
+
+    /** Whether it has the services of a full-size load that is running, or is about to. They bound the rate of every member. */
+    boolean hasServicesUnderLoad;
 
     int cellCount;
     int workingCellCount;
@@ -45,7 +45,7 @@ final class MachineLoad {
                         loading.runId().equals(run.runId()) && !item.isTrace()
                                 ? capacity.slotCountBesideLoad()
                                 : capacity.slotCount();
-                    case EXCLUSIVE -> 0;
+                    case EXCLUSIVE -> hasServicesUnderLoad ? 0 : capacity.slotCountBesideLoad();
                 })
                 .min()
                 .orElse(capacity.slotCount());

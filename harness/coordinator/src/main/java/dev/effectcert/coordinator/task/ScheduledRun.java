@@ -39,7 +39,10 @@ public record ScheduledRun(
         AFTER_CELLS,
         /** During the load, its machines begin a cell item of this run only if they have room for both. */
         PAUSES_OWN_CELLS,
-        /** The load waits for the running items on its machines, which then begin none of any run. */
+        /**
+         * During the load, the machine of its services begins no item of any run, and the others do only if they have room for both. The
+         * load does not wait for running items, since the longest takes minutes.
+         */
         EXCLUSIVE
     }
 

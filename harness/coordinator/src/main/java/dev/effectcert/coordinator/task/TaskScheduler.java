@@ -37,7 +37,6 @@ final class TaskScheduler {
     private final MainScheduler mainScheduler;
     private final CellShares shares = new CellShares();
     private final ActivityTally activities = new ActivityTally();
-    private final Set<String> agentsWithRunningCell = new HashSet<>();
 
     /** The runs whose main work has shown that the engine starts. */
     private final Set<String> startedRunIds = new HashSet<>();
@@ -88,9 +87,7 @@ final class TaskScheduler {
         return !demand.run.skipsWork()
                 && switch (demand.run.loadPolicy()) {
                     case AFTER_CELLS -> hasRoomForLoad(mainTask) ? demand.hasQueuedItem() : demand.hasWork();
-                    case PAUSES_OWN_CELLS -> false;
-                    case EXCLUSIVE ->
-                        mainTask.members().stream().anyMatch(member -> agentsWithRunningCell.contains(member.agent()));
+                    case PAUSES_OWN_CELLS, EXCLUSIVE -> false;
                 };
     }
 
@@ -126,11 +123,11 @@ final class TaskScheduler {
         for (int index = 0; index < task.members().size(); index++) {
             MachineLoad load = loads.get(task.members().get(index));
             if (load != null) {
-                load.isSparedFromCells |= (index == 0 || task.hasServiceAgent())
-                        && task.hasRunningItem()
-                        && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
+                load.isSparedFromCells |=
+                        index == 0 && task.hasRunningItem() && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
                 if (isLoading) {
                     load.loadingRuns.add(run);
+                    load.hasServicesUnderLoad |= index == 0 && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
                 }
             }
         }
@@ -166,7 +163,6 @@ final class TaskScheduler {
 
     private void addWorkingCell(RunDemand demand, TaskMember member) {
         shares.addWorkingCell(demand.run);
-        agentsWithRunningCell.add(member.agent());
         MachineLoad load = loads.get(member);
         if (load != null) {
             load.workingCellCount++;

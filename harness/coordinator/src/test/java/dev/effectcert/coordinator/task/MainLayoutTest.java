@@ -98,7 +98,7 @@ class MainLayoutTest {
     }
 
     @Test
-    void shouldStartCellsOnlyOnTheOtherMachines() {
+    void shouldStartNoCellOnTheMachineOfTheServices() {
         addRun("run", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
         TaskRecord main = scheduleTasks(8, 56).getFirst();
         ScheduledRun run = table.getRun(main.id());
@@ -109,8 +109,8 @@ class MainLayoutTest {
 
         assertThat(scheduleTasks(8, 56))
                 .filteredOn(task -> !task.hasMainWork())
-                .hasSize(3 * 4)
-                .noneMatch(cell -> main.members().containsAll(cell.members()));
+                .hasSize(7 * 4)
+                .noneMatch(cell -> cell.members().contains(main.members().getFirst()));
     }
 
     private void addRun(String runId, ScheduledRun.LoadPolicy policy, boolean hasServices) {

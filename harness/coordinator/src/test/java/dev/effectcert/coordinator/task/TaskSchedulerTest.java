@@ -66,7 +66,7 @@ class TaskSchedulerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"AFTER_CELLS, true, 4, true", "PAUSES_OWN_CELLS, false, 0, false", "EXCLUSIVE, true, 0, false"})
+    @CsvSource({"AFTER_CELLS, true, 4, true", "PAUSES_OWN_CELLS, false, 0, false", "EXCLUSIVE, false, 0, false"})
     void shouldSeparateTheLoadFromTheCellsAndKeepIdleOnes(
             ScheduledRun.LoadPolicy policy, boolean awaitsRunningItems, int nextItemCount, boolean awaitsQueuedItems) {
         addRun("run", "red", policy, MAIN);
@@ -93,6 +93,41 @@ class TaskSchedulerTest {
         scheduleItems();
 
         assertThat(countRunningCells("run")).isEqualTo(expectedCellCount);
+    }
+
+    @Test
+    void shouldStartAFullSizeLoadBesideTheRunningItemsOfAnotherRun() {
+        addRun("cells", "red", ScheduledRun.LoadPolicy.EXCLUSIVE);
+        scheduleItems();
+        addRun("load", "blue", ScheduledRun.LoadPolicy.EXCLUSIVE, MAIN);
+        finishedPhaseCount = TaskDriver.LOAD_INDEX;
+
+        TaskScheduler scheduler = scheduleItems();
+
+        assertThat(countRunningCells("cells")).isEqualTo(4);
+        assertThat(table.listUnjudgedTasks())
+                .filteredOn(TaskRecord::hasMainWork)
+                .singleElement()
+                .matches(main -> !scheduler.withholdsLoad(main));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "3"})
+    void shouldFillTheRoomBesideTheHostsOfAFullSizeLoadButNotBesideItsServices(int slotCountBesideLoad) {
+        capacity = new AgentCapacity(4, 4, 8, 2, slotCountBesideLoad);
+        addRun("run", "red", ScheduledRun.LoadPolicy.EXCLUSIVE, new WorkItem("main", 2));
+        List<AgentTable.Machine> machines = IntStream.range(0, 2)
+                .mapToObj(index ->
+                        new AgentTable.Machine(new TaskMember("agent-" + index, 1), capacity, true, Set.of(), Map.of()))
+                .toList();
+        var _ = table.takeChanges();
+
+        new TaskScheduler(table, machines, 0, _ -> OptionalInt.of(TaskDriver.LOAD_INDEX)).scheduleItems();
+
+        TaskMember hostMember = table.listUnjudgedTasks().getFirst().members().getLast();
+        assertThat(listRunningCells())
+                .hasSize(slotCountBesideLoad)
+                .allMatch(cell -> cell.members().equals(List.of(hostMember)));
     }
 
     @ParameterizedTest

@@ -84,6 +84,14 @@ final class SimulatedDeployment implements TaskDeployment {
                                 .noneMatch(other -> other.hasPassed(item)),
                 order.id(),
                 "repeats " + item);
+        world.checkProperty(
+                Property.MAIN_WORK_ISOLATED,
+                item.needsMachines()
+                        || agent.deployments.stream()
+                                .noneMatch(
+                                        other -> other.hasServices() && other.hasExclusiveLoad() && other.isLoading()),
+                order.id(),
+                "gets an item on the machine of a load's services");
         items.add(item);
     }
 
@@ -263,9 +271,10 @@ final class SimulatedDeployment implements TaskDeployment {
     /** Main work may share a machine that has room for the hosts of both. */
     private boolean disturbsLoad(SimulatedDeployment other) {
         return isWorking()
+                && hasMainWork()
                 && other.hasExclusiveLoad()
                 && other.isLoading()
-                && !(hasMainWork() && simulation.modelsProcessors);
+                && !simulation.modelsProcessors;
     }
 
     private void startPhase() {
