@@ -1,11 +1,11 @@
 package dev.effectcert.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.effectcert.lab.api.Build;
 import dev.effectcert.lab.api.RunRequest;
 import dev.effectcert.lab.api.RunStatus;
+import dev.effectcert.verdict.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,20 +77,17 @@ class LabPartitionTest {
         }
     }
 
-    /** No coordinator relays another's calls to an agent. */
     @Test
-    void knownIssueRunWaitsIfNoCoordinatorReachesEnoughAgents() throws Exception {
+    void shouldFinishARunWhoseAgentsNoSingleCoordinatorReaches() throws Exception {
         try (LabFixture lab = new LabFixture(directory, "outageTimeout: 30s", Duration.ofSeconds(10))) {
             String runId = startRunAndSplitAgents(lab, 4);
 
-            LabFixture.waitUntil(
-                    "the verdict, or a problem",
-                    () -> lab.client.getRun(runId).completion() != null
-                            || lab.client.getRun(runId).problem() != null);
+            RunStatus run = lab.awaitRun(runId);
 
-            RunStatus run = lab.client.getRun(runId);
-            assertThatThrownBy(() -> assertThat(run.completion()).isNotNull()).isInstanceOf(AssertionError.class);
-            assertThat(run.problem()).contains("no healthy agent has room");
+            assertThat(run.completion().outcome())
+                    .as(run.completion().summary())
+                    .isEqualTo(Outcome.PASS);
+            assertThat(run.hostsByAgent()).containsOnlyKeys(AGENTS);
         }
     }
 

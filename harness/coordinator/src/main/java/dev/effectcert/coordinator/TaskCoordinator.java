@@ -16,6 +16,7 @@ import dev.effectcert.evidence.StreamSeal;
 import dev.effectcert.registry.RegistryRefusedException;
 import dev.effectcert.registry.RegistryUnavailableException;
 import dev.effectcert.transport.Address;
+import dev.effectcert.transport.CallRelays;
 import dev.effectcert.transport.JsonClient;
 import java.time.Duration;
 import java.util.HashSet;
@@ -49,6 +50,7 @@ public final class TaskCoordinator implements AutoCloseable {
 
     private final CoordinatorContext context;
     private final BiFunction<Address, AgentCapacity, AgentCapacity> capacityLimit;
+    private final CallRelays relays = new CallRelays();
     private final JsonClient client;
     private final TaskStore store;
     private final AgentEpoch agentEpoch;
@@ -69,7 +71,7 @@ public final class TaskCoordinator implements AutoCloseable {
         this.capacityLimit = capacityLimit;
         store = new TaskStore(context.registry(), context.epoch());
         agentEpoch = new AgentEpoch(context);
-        client = new JsonClient(context.vertx(), context.credentials());
+        client = new JsonClient(context.vertx(), context.credentials(), relays);
         loop = new TaskLoop(context.epoch(), store.listUnfinishedRecords(), context.outageTimeout(), new Ports());
     }
 
@@ -85,6 +87,11 @@ public final class TaskCoordinator implements AutoCloseable {
 
     public CoordinatorContext getContext() {
         return context;
+    }
+
+    /** Returns the routes of this epoch's calls to the agents, for every client that makes such calls. */
+    public CallRelays getRelays() {
+        return relays;
     }
 
     public TaskStore getStore() {

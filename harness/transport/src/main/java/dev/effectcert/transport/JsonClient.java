@@ -36,6 +36,7 @@ public final class JsonClient implements AutoCloseable {
 
     private final Context eventLoop;
     private final Credentials credentials;
+    private final CallRelays relays;
     private final HttpClientAgent client;
     private final Map<Address, SocketAddress> serversByAddress = new ConcurrentHashMap<>();
 
@@ -49,6 +50,11 @@ public final class JsonClient implements AutoCloseable {
     }
 
     public JsonClient(Vertx vertx, Credentials credentials) {
+        this(vertx, credentials, new CallRelays());
+    }
+
+    public JsonClient(Vertx vertx, Credentials credentials, CallRelays relays) {
+        this.relays = relays;
         this.credentials = credentials;
         eventLoop = vertx.getOrCreateContext();
         client = vertx.httpClientBuilder()
@@ -96,6 +102,22 @@ public final class JsonClient implements AutoCloseable {
      * consumes the response. The connection is closed if the exchange fails or exceeds {@code timeout}.
      */
     public <T> Future<T> sendRequest(
+            Address address,
+            HttpMethod method,
+            String uri,
+            Duration timeout,
+            Function<HttpClientRequest, Future<T>> exchange) {
+        return relays.findRelay(address)
+                .map(relay -> sendDirectRequest(
+                        relay,
+                        method,
+                        CallRelays.PATH,
+                        timeout,
+                        request -> exchange.apply(CallRelays.addHeaders(request, address, uri, timeout))))
+                .orElseGet(() -> sendDirectRequest(address, method, uri, timeout, exchange));
+    }
+
+    private <T> Future<T> sendDirectRequest(
             Address address,
             HttpMethod method,
             String uri,

@@ -88,7 +88,7 @@ public final class ActiveLab implements AutoCloseable {
                         setup.scratchDirectory()),
                 nodes,
                 new RollbackDetector(
-                        new JsonClient(setup.vertx(), setup.credentials()),
+                        new JsonClient(setup.vertx(), setup.credentials(), tasks.getRelays()),
                         setup.config().listReceiptHolders(),
                         session,
                         store,
@@ -103,7 +103,11 @@ public final class ActiveLab implements AutoCloseable {
         evidence = new EvidenceMonitor(session, setup.registry(), store, lab.bundles());
         purges = new PurgeMonitor(lab);
         partitions = new PartitionDetector(
-                setup.config(), coordinatorName, lab.nodes(), new JsonClient(setup.vertx(), setup.credentials()));
+                setup.config(),
+                coordinatorName,
+                lab.nodes(),
+                tasks.getRelays(),
+                new JsonClient(setup.vertx(), setup.credentials()));
         maintenanceTasks = List.of(
                 new PeriodicTask(
                         "receipt-check",

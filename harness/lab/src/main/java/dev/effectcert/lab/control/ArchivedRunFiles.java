@@ -68,7 +68,10 @@ final class ArchivedRunFiles implements RunFiles, AutoCloseable {
         this.scratch = scratch;
         outputDirectory = Files.createDirectory(scratch.resolve("output"));
         evidenceDirectory = outputDirectory.resolve(RunExecution.EVIDENCE_DIRECTORY);
-        client = new JsonClient(lab.coordinator().vertx(), lab.coordinator().credentials());
+        client = new JsonClient(
+                lab.coordinator().vertx(),
+                lab.coordinator().credentials(),
+                lab.tasks().getRelays());
     }
 
     @Override

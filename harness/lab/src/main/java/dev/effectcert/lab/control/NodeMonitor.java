@@ -80,7 +80,7 @@ final class NodeMonitor implements AutoCloseable {
         this.agentHealth = agentHealth;
         mainHosts = new MainHosts(coordinator.getStore());
         client = new JsonClient(
-                coordinator.getContext().vertx(), coordinator.getContext().credentials());
+                coordinator.getContext().vertx(), coordinator.getContext().credentials(), coordinator.getRelays());
         config.listNodes().forEach(this::addNode);
     }
 

@@ -4,6 +4,7 @@ import dev.effectcert.lab.config.LabConfig;
 import dev.effectcert.lab.config.NodeConfig;
 import dev.effectcert.lab.node.PeriodicTask;
 import dev.effectcert.transport.Address;
+import dev.effectcert.transport.CallRelays;
 import dev.effectcert.transport.Empty;
 import dev.effectcert.transport.Endpoint;
 import dev.effectcert.transport.HttpStatusException;
@@ -15,8 +16,10 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells an agent or a shard that is down from one that only the active coordinator cannot reach, by asking the standbys. A shard is
- * reachable if a majority of its witnesses is. Thread-safe.
+ * reachable if a majority of its witnesses is. If no standby is better off as a whole, it relays the calls to the agents that only it reaches.
+ * Thread-safe.
  */
 public final class PartitionDetector implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionDetector.class);
@@ -53,16 +57,24 @@ public final class PartitionDetector implements AutoCloseable {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** The targets that only a standby reaches, and those that only this coordinator does. */
+    private record Reach(Set<String> gainedTargets, Set<String> lostTargets) {
+        static final Reach NO_GAIN = new Reach(Set.of(), Set.of());
+    }
+
     private final LabConfig config;
     private final String coordinatorName;
     private final NodeMonitor nodes;
+    private final CallRelays relays;
     private final JsonClient client;
     private final List<PeriodicTask> tasks;
     private final AtomicInteger apiFailureCount = new AtomicInteger();
     private volatile boolean isPartitioned;
 
-    /** Takes ownership of {@code client}. */
-    PartitionDetector(LabConfig config, String coordinatorName, NodeMonitor nodes, JsonClient client) {
+    /** Takes ownership of {@code client}, which must not use {@code relays}. */
+    PartitionDetector(
+            LabConfig config, String coordinatorName, NodeMonitor nodes, CallRelays relays, JsonClient client) {
+        this.relays = relays;
         this.config = config;
         this.coordinatorName = coordinatorName;
         this.nodes = nodes;
@@ -73,6 +85,7 @@ public final class PartitionDetector implements AutoCloseable {
     }
 
     public static void addRoutes(JsonServer server, JsonClient client, LabConfig config) {
+        CallRelays.addRoute(server, client, LabConfig.listAddresses(config.agents()));
         server.addRoute(PROBE_NODES, _ -> probeNodes(client, config).toArray(String[]::new));
         server.addRoute(
                 PROBE_API,
@@ -105,14 +118,28 @@ public final class PartitionDetector implements AutoCloseable {
 
     private void checkNodes() {
         Set<String> polledTargets = listTargets(config.listNodes().stream()
-                .filter(node -> nodes.mayRespond(node.address()))
+                .filter(node -> nodes.mayRespond(node.address())
+                        && relays.findRelay(node.address()).isEmpty())
                 .map(NodeConfig::name)
                 .toList());
-        isPartitioned =
-                polledTargets.size() < config.agents().size() + config.shards().size()
-                        && config.coordinators().stream()
-                                .filter(node -> !node.name().equals(coordinatorName))
-                                .anyMatch(standby -> reachesMore(standby, polledTargets));
+        Map<Address, Address> relaysByAgent = new HashMap<>();
+        boolean hasBetterStandby = false;
+        if (polledTargets.size() < config.agents().size() + config.shards().size()) {
+            for (NodeConfig standby : config.coordinators()) {
+                if (!hasBetterStandby && !standby.name().equals(coordinatorName)) {
+                    Reach reach = compareReach(standby, polledTargets);
+                    hasBetterStandby = reachesMore(standby, reach);
+                    config.agents().stream()
+                            .filter(agent -> reach.gainedTargets().contains(agent.name())
+                                    && nodes.getHealth(standby).healthy())
+                            .forEach(agent -> relaysByAgent.putIfAbsent(agent.address(), standby.address()));
+                }
+            }
+        }
+        isPartitioned = hasBetterStandby;
+        if (!hasBetterStandby && relays.setRelays(relaysByAgent)) {
+            LOG.warn("The agents that {} calls through a standby are now {}", coordinatorName, relaysByAgent);
+        }
     }
 
     private void checkApi() {
@@ -139,15 +166,31 @@ public final class PartitionDetector implements AutoCloseable {
      * Only a strict superset counts, so that two coordinators never hand the lease back and forth: that of the targets which are in use
      * or, if those are equal, of all targets.
      */
-    private boolean reachesMore(NodeConfig standby, Set<String> polledTargets) {
+    private boolean reachesMore(NodeConfig standby, Reach reach) {
+        Set<String> idleAgents = nodes.listAgentsWithoutMainWork();
+        boolean reachesMore = reach.lostTargets().isEmpty()
+                ? !reach.gainedTargets().isEmpty()
+                : idleAgents.containsAll(reach.lostTargets()) && !idleAgents.containsAll(reach.gainedTargets());
+        if (reachesMore) {
+            LOG.warn(
+                    "Unlike {}, {} reaches {}, and not {}",
+                    coordinatorName,
+                    standby.name(),
+                    reach.gainedTargets(),
+                    reach.lostTargets());
+        }
+        return reachesMore;
+    }
+
+    private Reach compareReach(NodeConfig standby, Set<String> polledTargets) {
         Set<String> standbyTargets;
         try {
             standbyTargets = listTargets(listReachedNodes(standby));
         } catch (NoResponseException | HttpStatusException _) {
-            return false;
+            return Reach.NO_GAIN;
         }
         if (polledTargets.containsAll(standbyTargets)) {
-            return false;
+            return Reach.NO_GAIN;
         }
         // Probed again, because a node may have started since its last poll.
         Set<String> ownTargets = listTargets(probeNodes(client, config));
@@ -156,14 +199,7 @@ public final class PartitionDetector implements AutoCloseable {
         gainedTargets.removeAll(ownTargets);
         Set<String> lostTargets = new HashSet<>(ownTargets);
         lostTargets.removeAll(standbyTargets);
-        Set<String> idleAgents = nodes.listAgentsWithoutMainWork();
-        boolean reachesMore = lostTargets.isEmpty()
-                ? !gainedTargets.isEmpty()
-                : idleAgents.containsAll(lostTargets) && !idleAgents.containsAll(gainedTargets);
-        if (reachesMore) {
-            LOG.warn("{} reaches {}, and {} only {}", standby.name(), standbyTargets, coordinatorName, ownTargets);
-        }
-        return reachesMore;
+        return new Reach(gainedTargets, lostTargets);
     }
 
     /** Returns no names for an unhealthy standby. Each check picks a random relay, since one may not reach the standby either. */
