@@ -24,6 +24,12 @@ Cells outlast their main task, so main tasks alone would not bound the runs that
 
 The placer now respects a partial reserve, which only the admission had done. `MainLayoutTest` had agents of 50 hosts for shares of 48, a layout that the admission would have refused. Its agents now have 56.
 
+## An agent for the services
+
+At first a run got one only within its share of the idle agents, so a queue meant that no run did. On a lab of 9 agents, DBOS's load then made 1,800 effects a second instead of 4,050, and took 1,100 s instead of 500:
+its first agent had PostgreSQL, 50 hosts and all the traffic. Five agents for 500 s cost less than four for 1,100, and the slowest load ends the day. So the services now take any agent without working hosts, whoever waits.
+An engine whose store is not the bound gains nothing from that. The simulation models only that case, and there it cost 137 s of 1,136 on 12 agents.
+
 ## Hosts in their quiet window
 
 `maxHosts` defaults to 8 for each core, which is a bound on processors. A certification's hosts then hold it for 300 s in which they only poll. With the default, they now give way to the next run's hosts as far as

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -135,7 +136,36 @@ final class MainPlacer {
 
         Optional<MainLayout> placeWork(Partition partition) {
             return packHosts(partition, _ -> true)
-                    .map(packed -> request.isFullSize() ? spreadHosts(packed, partition) : packed);
+                    .map(packed ->
+                            request.isFullSize() ? addServiceAgent(spreadHosts(packed, partition), partition) : packed);
+        }
+
+        /**
+         * A store that shares its agent with hosts can halve the load's rate, so it gets an agent even if a later request needs that one.
+         * The agent must be as large as the one that it relieves, and another must remain for cells.
+         */
+        private MainLayout addServiceAgent(MainLayout layout, Partition partition) {
+            if (!request.hasServices()
+                    || layout.hasServiceAgent()
+                    || rooms.size() <= layout.members().size() + 1) {
+                return layout;
+            }
+            int minHostCount = Objects.requireNonNull(
+                            rooms.get(layout.members().getFirst().agent()))
+                    .countTotalHosts(Partition.WHOLE);
+            return candidates.stream()
+                    .filter(room -> room.acceptsServices(partition)
+                            && room.countTotalHosts(partition) >= minHostCount
+                            && room.countFailures(request) == 0
+                            && !layout.members().contains(room.getMember()))
+                    .min(Comparator.comparing(MainRoom::hasMainTask))
+                    .map(room -> new MainLayout(
+                            request,
+                            Stream.concat(Stream.of(room.getMember()), layout.members().stream())
+                                    .toList(),
+                            /* hasServiceAgent= */ true,
+                            /* isWorking= */ true))
+                    .orElse(layout);
         }
 
         /**

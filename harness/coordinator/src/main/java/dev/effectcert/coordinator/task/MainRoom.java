@@ -64,6 +64,11 @@ final class MainRoom {
         return largeUsage.plus(smallUsage).runs() > 0;
     }
 
+    /** Returns whether the services of a further main task can have this agent to themselves. Hosts in their quiet window may stay. */
+    boolean acceptsServices(Partition partition) {
+        return workingHostCount == 0 && countFreeHosts(partition) > 0;
+    }
+
     /** Counts the hosts that a main task could have in {@code partition} if this agent were idle. */
     int countTotalHosts(Partition partition) {
         return countUsableHosts(getTotal(partition));

@@ -56,9 +56,17 @@ class MainLayoutTest {
         addRun("first", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
         addRun("second", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
 
-        assertThat(scheduleTasks(8, 56))
+        assertThat(scheduleTasks(16, 56))
                 .extracting(task -> task.members().size())
-                .containsExactly(4, 4);
+                .containsExactly(5, 5);
+    }
+
+    @Test
+    void shouldGiveTheServicesAnAgentThatALaterRunNeeds() {
+        addRun("first", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
+        addRun("second", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
+
+        assertThat(scheduleTasks(8, 56)).singleElement().matches(TaskRecord::hasServiceAgent);
     }
 
     @Test
@@ -91,7 +99,11 @@ class MainLayoutTest {
 
         table.putTask(first.withReport(new WorkReport(false, true, List.of())).withState(TaskRecord.State.DRAINING));
 
-        assertThat(scheduleTasks(8, 56).getLast().members())
+        TaskRecord second = scheduleTasks(8, 56).getLast();
+        assertThat(second.members().getFirst())
+                .as("services beside hosts in their quiet window")
+                .isIn(first.members());
+        assertThat(second.members().stream().skip(1))
                 .hasSize(4)
                 .contains(first.members().getFirst())
                 .doesNotContain(first.members().getLast());
