@@ -184,7 +184,13 @@ public final class RunExecution implements AutoCloseable {
                 : runLimited(
                         Task.REPORT,
                         () -> RunOutput.renderReport(
-                                outputDirectory, evidence, run.manifest(), verdict, key, files.getCommands()));
+                                outputDirectory,
+                                evidence,
+                                () -> judge.takeJudgedCells(evidence),
+                                run.manifest(),
+                                verdict,
+                                key,
+                                files.getCommands()));
         return report.orElseGet(
                 () -> RunOutput.renderPlainReport(evidence.getRun(), verdict, key, files.getCommands()));
     }
@@ -192,7 +198,11 @@ public final class RunExecution implements AutoCloseable {
     /** Returns empty if {@code work} times out, or has ended several coordinators in a row. */
     private <T> Optional<T> runLimited(Task task, Supplier<T> work) throws InterruptedException {
         try {
-            return SharedJudge.INSTANCE.runJudgment(() -> createCounter(task).runAttempt(work), JUDGMENT_TIMEOUT);
+            CrashCounter counter = createCounter(task);
+            // After one crash the work runs alone, so that no other run's crashes count against this one.
+            int heapMib =
+                    counter.hasUnfinishedAttempt() ? SharedJudge.WHOLE_BUDGET_MIB : SharedJudge.estimateHeapMib(run);
+            return SharedJudge.INSTANCE.runJudgment(heapMib, () -> counter.runAttempt(work), JUDGMENT_TIMEOUT);
         } catch (InterruptedException e) {
             if (files.isInLab()) {
                 createCounter(task).resetCount();

@@ -10,7 +10,10 @@ import dev.effectcert.evidence.bundle.BundleWriter;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.verdict.Finding;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.checker.JudgedCells;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.judge.Judge;
+import dev.effectcert.verdict.task.JudgedRun;
 import dev.effectcert.verdict.task.JudgedTask;
 import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.witness.WitnessClient;
@@ -36,6 +39,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.apache.commons.io.function.IOBiFunction;
@@ -61,6 +65,7 @@ public final class RunJudge implements AutoCloseable {
     private final Duration outageTimeout;
     private final Map<Integer, TaskExporter> exporters = new ConcurrentHashMap<>();
     private final Map<String, JudgedTask> judgmentsByTaskRunId = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable JudgedCells> judgedCells = new AtomicReference<>();
     private final AtomicBoolean hasViolation = new AtomicBoolean();
     private final ExecutorService prefetcher = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("evidence-prefetch").daemon().factory());
@@ -171,10 +176,17 @@ public final class RunJudge implements AutoCloseable {
 
     /** Judges those tasks of {@code evidence} that {@link #judgeTask} has not, and combines all. The caller limits its time. */
     public Verdict judgeRun(Bundle evidence) {
-        return Judge.combineTasks(
+        JudgedRun judged = Judge.combineTasks(
                 new HeapLimitedEvidence(evidence),
                 task -> Optional.ofNullable(
                         judgmentsByTaskRunId.remove(task.getRun().runId())));
+        judgedCells.set(HeapLimitedEvidence.hasSpareHeap() ? judged.cells() : null);
+        return judged.verdict();
+    }
+
+    /** Returns the cells of {@code evidence}, and judges them only if {@link #judgeRun} has not left them. */
+    public JudgedCells takeJudgedCells(Bundle evidence) {
+        return Objects.requireNonNullElseGet(judgedCells.getAndSet(null), () -> ExperimentJudge.judgeCells(evidence));
     }
 
     /** Starts a prefetch of the working {@code tasks} if one is due, and returns the first violation so far. Does not block. */
@@ -285,7 +297,8 @@ public final class RunJudge implements AutoCloseable {
         try {
             // A cell is small and uses about one core, and many seal at once.
             return task.getRun().hasMainDeployment()
-                    ? SharedJudge.INSTANCE.runJudgment(judgment, JUDGMENT_TIMEOUT)
+                    ? SharedJudge.INSTANCE.runJudgment(
+                            SharedJudge.estimateHeapMib(task.getRun()), judgment, JUDGMENT_TIMEOUT)
                     : CompletableFuture.supplyAsync(judgment).get(JUDGMENT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException | ExecutionException | RuntimeException e) {
             LOG.warn("Judging {} failed", task.getRun().runId(), e);

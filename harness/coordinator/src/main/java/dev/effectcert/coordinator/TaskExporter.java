@@ -127,7 +127,9 @@ final class TaskExporter {
             }
             AtomicReference<Finding> violation = new AtomicReference<>();
             SharedJudge.INSTANCE.runUnlessBusy(
-                    () -> judge.findViolation(unsealed).ifPresent(violation::set), JUDGMENT_TIMEOUT);
+                    SharedJudge.estimateHeapMib(getRun()),
+                    () -> judge.findViolation(unsealed).ifPresent(violation::set),
+                    JUDGMENT_TIMEOUT);
             if (isDraining) {
                 warmUpJudge(unsealed);
             }
@@ -165,7 +167,8 @@ final class TaskExporter {
     private void warmUpJudge(EvidenceSource unsealed) throws InterruptedException, TimeoutException {
         long stepCount = Math.min(getRun().profile().steps(), MAX_WARM_UP_STEPS);
         if (getRun().hasMainDeployment() && LARGEST_WARM_UP.getAndAccumulate(stepCount, Math::max) < stepCount) {
-            var _ = SharedJudge.INSTANCE.runJudgment(() -> Judge.judgeEvidence(unsealed), JUDGMENT_TIMEOUT);
+            var _ = SharedJudge.INSTANCE.runJudgment(
+                    SharedJudge.estimateHeapMib(getRun()), () -> Judge.judgeEvidence(unsealed), JUDGMENT_TIMEOUT);
         }
     }
 

@@ -12,6 +12,8 @@ import dev.effectcert.protocol.manifest.Manifest;
 import dev.effectcert.report.html.HtmlReport;
 import dev.effectcert.report.text.RunCommands;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.checker.JudgedCells;
+import dev.effectcert.verdict.experiment.ExperimentJudge;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** The files of a run's output directory. */
 public final class RunOutput {
@@ -42,6 +45,7 @@ public final class RunOutput {
         String html = renderReport(
                 outputDirectory,
                 evidence,
+                () -> ExperimentJudge.judgeCells(evidence),
                 evidence.getRun().manifest(),
                 Verdict.decodeJson(verdictJson),
                 key,
@@ -52,11 +56,13 @@ public final class RunOutput {
     /**
      * Returns {@code report.html}. It reads the evidence again, so it can need as much memory as the judge.
      *
+     * @param cellSupplier supplies the judged cells of {@code evidence}
      * @param manifest the unredacted one, whose secrets are removed from the quoted log lines
      */
     public static String renderReport(
             Path outputDirectory,
             Bundle evidence,
+            Supplier<JudgedCells> cellSupplier,
             Manifest manifest,
             Verdict verdict,
             SigningKey key,
@@ -67,6 +73,7 @@ public final class RunOutput {
         return HtmlReport.renderPublished(
                 verdict,
                 evidence,
+                cellSupplier,
                 manifest,
                 outputDirectory,
                 commands,

@@ -13,6 +13,7 @@ import dev.effectcert.protocol.Json;
 import dev.effectcert.verdict.Coverage;
 import dev.effectcert.verdict.Coverage.ScenarioCounts;
 import dev.effectcert.verdict.Verdict;
+import dev.effectcert.verdict.checker.JudgedCells;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -198,6 +199,7 @@ class RunOutputTest {
         assertThat(RunOutput.renderReport(
                         directory,
                         RunOutput.openEvidence(directory),
+                        () -> JudgedCells.NONE,
                         SampleRun.createManifest(),
                         verdict,
                         SampleRun.KEY,

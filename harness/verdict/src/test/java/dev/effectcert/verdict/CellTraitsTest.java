@@ -56,7 +56,9 @@ class CellTraitsTest {
     private Verdict judgeWithEarlierMain() {
         JudgedTask earlier = run.judgeTask(0);
         Verdict verdict = Judge.combineTasks(
-                run, task -> Optional.of(earlier).filter(_ -> task.getRun().hasMainDeployment()));
+                        run,
+                        task -> Optional.of(earlier).filter(_ -> task.getRun().hasMainDeployment()))
+                .verdict();
         assertThat(verdict).isEqualTo(run.judgeRun());
         return verdict;
     }

@@ -10,7 +10,9 @@ import dev.effectcert.evidence.event.DeliveryEvent.Refusal;
 import dev.effectcert.evidence.event.Sender;
 import dev.effectcert.plan.Fault;
 import dev.effectcert.plan.Partition;
+import dev.effectcert.protocol.manifest.Guarantee;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -88,5 +90,19 @@ class LargeStepTest {
             case RESENDS -> script.sendEffect(A, "first", timeMs);
             case REPEATED_GATE_ENTRIES -> script.holdAtGate(A, "first", timeMs, timeMs);
         }
+    }
+
+    /** The step runs again long after its workflow's completion. A search among all the delays in between would be cut short. */
+    @Test
+    void shouldIgnoreTheDelaysThatFollowTheCompletion() {
+        StepScript script = History.create(Guarantee.EFFECTIVELY_ONCE)
+                .scriptLoadStep()
+                .sendEffect(A, "first", 10)
+                .completeWorkflow(100)
+                .sendEffect(B, "second", 50_000);
+        for (long timeMs = 10_000; timeMs < 46_000; timeMs += 3) {
+            script.delayService(A, "commit", timeMs, timeMs + 1, 1);
+        }
+        script.assertRepeat(Reason.UNJUSTIFIED_REPEAT);
     }
 }

@@ -54,7 +54,8 @@ class SealedCellTest {
         List<JudgedTask> judged = List.of(run.judgeTask(0), run.judgeTask(1), run.judgeTask(2));
 
         Verdict verdict = Judge.combineTasks(
-                run, task -> Optional.of(judged.get(task.getRun().findTaskNumber())));
+                        run, task -> Optional.of(judged.get(task.getRun().findTaskNumber())))
+                .verdict();
 
         assertThat(verdict).isEqualTo(run.judgeRun()).isEqualTo(Verdict.decodeJson(verdict.encodeJson()));
         assertThat(verdict.outcome()).isEqualTo(Outcome.FAIL);

@@ -98,7 +98,9 @@ class TruncatedTaskTest {
                 .toList();
         Verdict verdict = run.judgeRun();
         assertThat(Judge.combineTasks(
-                        run, task -> Optional.of(judged.get(task.getRun().findTaskNumber()))))
+                                run,
+                                task -> Optional.of(judged.get(task.getRun().findTaskNumber())))
+                        .verdict())
                 .isEqualTo(verdict);
         return verdict.outcome();
     }

@@ -15,7 +15,6 @@ import dev.effectcert.verdict.RequirementResult;
 import dev.effectcert.verdict.Status;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.checker.JudgedCells;
-import dev.effectcert.verdict.experiment.ExperimentJudge;
 import dev.effectcert.verdict.experiment.ExperimentShrinker;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +56,7 @@ public record HtmlReport(
     public static String renderPublished(
             Verdict verdict,
             EvidenceSource evidence,
+            Supplier<JudgedCells> cellSupplier,
             Manifest manifest,
             Path outputDirectory,
             RunCommands commands,
@@ -70,7 +71,7 @@ public record HtmlReport(
                                     verdict.coverage().quietWindowObserved()
                                             ? verdict.timings().quietWindowMs()
                                             : 0));
-            JudgedCells cells = ExperimentJudge.judgeCells(evidence);
+            JudgedCells cells = cellSupplier.get();
             List<FindingView> views =
                     FindingHistory.loadHistories(evidence, cells.cells(), selectFindings(verdict)).stream()
                             .map(history -> FindingView.create(

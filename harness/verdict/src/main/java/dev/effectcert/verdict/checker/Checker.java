@@ -15,6 +15,11 @@ interface Checker {
      */
     default void checkStep(StepRecords step, Optional<Finding> repeat, Consumer<Finding> findings) {}
 
+    /** Runs on any thread, ahead of the step's turn, and returns the call of {@link #checkStep}. */
+    default Consumer<Consumer<Finding>> prepareStep(StepRecords step, Optional<Finding> repeat) {
+        return findings -> checkStep(step, repeat, findings);
+    }
+
     /** Runs after the last step. */
     default void checkRun(Consumer<Finding> findings) {}
 }

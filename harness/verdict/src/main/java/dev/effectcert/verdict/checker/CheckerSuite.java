@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -45,7 +46,8 @@ public final class CheckerSuite {
             Requirement.NO_LOST_EFFECT,
             Requirement.BOUNDED_REDELIVERY);
 
-    private record ClassifiedStep(StepRecords records, Optional<Finding> repeat) {}
+    /** {@code checks} pass on the step's findings for each requirement. */
+    private record ClassifiedStep(StepRecords records, Map<Requirement, Consumer<Consumer<Finding>>> checks) {}
 
     private final RunHistory history;
     private final Plan plan;
@@ -107,9 +109,7 @@ public final class CheckerSuite {
         mainCheckers = createCheckers();
         mainCheckers.merge(Requirement.SINGLE_EFFECT, power, CompositeChecker::new);
         reader.readSteps(
-                engineSteps.cardinality(),
-                step -> new ClassifiedStep(step, repeats.classifyStep(step)),
-                step -> checkStep(step.records(), step.repeat()));
+                engineSteps.cardinality(), step -> prepareStep(step, repeats.classifyStep(step)), this::checkStep);
         finishRows(LOCAL_REQUIREMENTS::contains);
     }
 
@@ -151,7 +151,9 @@ public final class CheckerSuite {
         checkers.put(Requirement.PAUSE_RECOVERY, new RecoveryChecker(Fault.Kind.PAUSE, minimumHits, faults));
         checkers.put(Requirement.PARTITION_RECOVERY, new RecoveryChecker(Fault.Kind.PARTITION, minimumHits, faults));
         checkers.put(Requirement.PARALLEL_BRANCHES, tallies.getBranches());
-        checkers.put(Requirement.BOUNDED_REDELIVERY, new BoundedRedeliveryChecker(history, effects, quietViolations));
+        checkers.put(
+                Requirement.BOUNDED_REDELIVERY,
+                new ParallelChecker(new BoundedRedeliveryChecker(history, effects, quietViolations)));
         checkers.merge(Requirement.DELIVERY_WORKS, new GateChecker(history), CompositeChecker::new);
         checkers.merge(Requirement.SINGLE_EFFECT, tallies.getStepTimeouts(), CompositeChecker::new);
         checkers.merge(Requirement.SINGLE_EFFECT, new ServerAssignmentChecker(history), CompositeChecker::new);
@@ -162,15 +164,22 @@ public final class CheckerSuite {
         return checkers;
     }
 
-    private void checkStep(StepRecords step, Optional<Finding> repeat) {
+    private ClassifiedStep prepareStep(StepRecords step, Optional<Finding> repeat) {
+        Map<Requirement, Consumer<Consumer<Finding>>> checks = new EnumMap<>(Requirement.class);
+        mainCheckers.forEach((requirement, checker) -> checks.put(requirement, checker.prepareStep(step, repeat)));
+        return new ClassifiedStep(step, checks);
+    }
+
+    private void checkStep(ClassifiedStep classified) {
+        StepRecords step = classified.records();
         effects.addStep(step);
         tallies.addStep(step);
         missingEffects.addStep(step);
 
-        mainCheckers.forEach((requirement, checker) -> results.runCheck(
-                requirement,
-                finding -> finality.classifyFinding(requirement, finding, step),
-                findings -> checker.checkStep(step, repeat, findings)));
+        classified
+                .checks()
+                .forEach((requirement, check) -> results.runCheck(
+                        requirement, finding -> finality.classifyFinding(requirement, finding, step), check));
     }
 
     public Verdict.Counts createCounts() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,9 +40,15 @@ public final class ExperimentJudge {
 
     /** Judges {@code cells}, which are those of {@code task}. */
     public static List<JudgedCell> judgeTask(EvidenceSource task, List<CellEvidence> cells) {
+        return judgeTask(task, cells, agent -> AgentActivity.readActivity(task, agent));
+    }
+
+    /** As the other overload, for a caller that has already read the {@code activities} of the task's agents. */
+    public static List<JudgedCell> judgeTask(
+            EvidenceSource task, List<CellEvidence> cells, IntFunction<AgentActivity> activities) {
         Map<Experiment, Scenario> scenarios = task.getPlan().indexScenarios();
         return cells.parallelStream()
-                .map(cell -> new JudgedCell(cell, AgentActivity.readActivity(task, cell.getAgent()), scenarios))
+                .map(cell -> new JudgedCell(cell, activities.apply(cell.getAgent()), scenarios))
                 .toList();
     }
 

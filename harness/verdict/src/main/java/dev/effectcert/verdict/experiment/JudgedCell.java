@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The attempts and the findings of one cell. Immutable once constructed. */
 public final class JudgedCell {
@@ -69,6 +70,7 @@ public final class JudgedCell {
     private final NavigableSet<RecordId> deploymentResets = new TreeSet<>();
     private final List<RankedFinding> findings = new ArrayList<>();
     private final List<Finding> undecidedFindings = new ArrayList<>();
+    private final @Nullable EvidenceRecord stopRecord;
     private final CellChecker checker;
     private final Map<Experiment, Scenario> scenarios;
 
@@ -96,6 +98,10 @@ public final class JudgedCell {
                 default -> {}
             }
         }
+        stopRecord = cell.getRecords().stream()
+                .filter(record -> record.event() instanceof CellStopped)
+                .findFirst()
+                .orElse(null);
         checker = new CellChecker(cell, activity);
         checker.runCheckers(this::isScenarioStep, this::addFinding);
     }
@@ -148,7 +154,7 @@ public final class JudgedCell {
 
     /** Returns the failure of a process that stopped the cell. It names the last experiment, if one had started. */
     Optional<Finding> findStop() {
-        return cell.getRecords().stream()
+        return Stream.ofNullable(stopRecord)
                 .flatMap(record -> record.event() instanceof CellStopped(String cause)
                         ? Stream.of(Finding.createForRun(
                                         Reason.PROCESS_FAILED,

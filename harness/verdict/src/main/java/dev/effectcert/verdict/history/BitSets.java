@@ -19,6 +19,17 @@ final class BitSets {
         return sets.containsKey(key) ? sets.get(key).stream() : IntStream.empty();
     }
 
+    /** Streams the members from {@code fromIndex} up to, but without, {@code toIndex}. Concurrent calls are safe. */
+    IntStream streamBits(int key, long fromIndex, long toIndex) {
+        BitSet bits = sets.get(key);
+        return bits == null
+                ? IntStream.empty()
+                : IntStream.iterate(
+                        bits.nextSetBit(Math.clamp(fromIndex, 0, Integer.MAX_VALUE)),
+                        index -> index >= 0 && index < toIndex,
+                        index -> bits.nextSetBit(index + 1));
+    }
+
     void addAll(BitSets other) {
         other.sets.forEach((key, bits) -> getBits(key).or(bits));
     }

@@ -4,6 +4,7 @@ import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RunDescription;
 import dev.effectcert.evidence.event.LinkEvent.ClaimRaced;
 import dev.effectcert.evidence.event.RunEvent.ClockMarker;
+import dev.effectcert.evidence.event.RunEvent.HarnessFailed;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.plan.Plan;
 import dev.effectcert.plan.PlannedWorkflow;
@@ -16,6 +17,7 @@ import dev.effectcert.verdict.facts.LinkFacts;
 import dev.effectcert.verdict.facts.ProcessFactReader;
 import dev.effectcert.verdict.facts.ProcessFacts;
 import dev.effectcert.verdict.facts.StoreErrorFacts;
+import dev.effectcert.verdict.timeline.AgentActivity;
 import dev.effectcert.verdict.timeline.CellTraits;
 import dev.effectcert.verdict.timeline.Clocks;
 import dev.effectcert.verdict.timeline.Incarnations;
@@ -83,6 +85,14 @@ public record RunHistory(
                 new StoreErrorFacts(plan, log),
                 new ConnectionFacts(plan, log, clocks, processFacts, linkFacts, streams.getServingMembers()),
                 new CallFacts(log));
+    }
+
+    /** Returns how much of what {@code agent} recorded is stored. */
+    public AgentActivity getActivity(int agent) {
+        return AgentActivity.fromSequences(
+                streams.getSequences(agent),
+                streams.hasDefectiveStream(agent),
+                !log.listEvents(HarnessFailed.class, agent).isEmpty());
     }
 
     public static IntStream streamSteps(PlannedWorkflow workflow) {

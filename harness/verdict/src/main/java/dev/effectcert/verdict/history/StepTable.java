@@ -14,7 +14,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
  * only select steps for the exact second pass. All scanning threads add records; queries follow the last of them.
  */
 public final class StepTable {
-    private static final int PAGE_SIZE = 1 << 14;
+    private static final int MIN_PAGE_SIZE = 1 << 8;
+    private static final int MAX_PAGE_SIZE = 1 << 14;
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final VarHandle INT_ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
     private static final VarHandle LONG_ELEMENT = MethodHandles.arrayElementVarHandle(long[].class);
@@ -36,9 +38,15 @@ public final class StepTable {
 
     /** Updated atomically. Queries use plain reads, which are far cheaper in code that is not yet optimized. */
     private static final class Page {
-        final int[] recordCounts = new int[PAGE_SIZE];
-        final long[] logicalIds = new long[PAGE_SIZE];
-        final long[] deliveryIds = new long[PAGE_SIZE];
+        final int[] recordCounts;
+        final long[] logicalIds;
+        final long[] deliveryIds;
+
+        Page(int size) {
+            recordCounts = new int[size];
+            logicalIds = new long[size];
+            deliveryIds = new long[size];
+        }
 
         long[] getFingerprints(IdKind kind) {
             return kind == IdKind.LOGICAL ? logicalIds : deliveryIds;
@@ -54,7 +62,8 @@ public final class StepTable {
     private record IdIndex(LongArrayList overflow, LongSet collisions) {}
 
     // Paged, because the number of canary steps is not known in advance.
-    private final AtomicReferenceArray<Page> pages = new AtomicReferenceArray<>(Integer.MAX_VALUE / PAGE_SIZE + 1);
+    private final Map<Integer, Page> pages = new ConcurrentHashMap<>();
+    private final int pageSize;
     private final IdIndex logicalIndex = new IdIndex(new LongArrayList(), new LongOpenHashSet());
     private final IdIndex deliveryIndex = new IdIndex(new LongArrayList(), new LongOpenHashSet());
 
@@ -64,11 +73,13 @@ public final class StepTable {
 
     StepTable(Plan plan) {
         this.plan = plan;
+        // A cell has few steps, and is scanned once for each batch of experiments.
+        pageSize = Math.clamp(plan.getStepCount(), MIN_PAGE_SIZE, MAX_PAGE_SIZE);
     }
 
     public boolean isDelivered(int step) {
-        Page page = pages.get(step / PAGE_SIZE);
-        return page != null && page.deliveryIds[step % PAGE_SIZE] != 0;
+        Page page = pages.get(step / pageSize);
+        return page != null && page.deliveryIds[step % pageSize] != 0;
     }
 
     public IntStream streamUndeliveredSteps(PlannedWorkflow workflow) {
@@ -93,11 +104,11 @@ public final class StepTable {
     }
 
     void addEvent(int step, Event event) {
-        Page page = pages.get(step / PAGE_SIZE);
+        Page page = pages.get(step / pageSize);
         if (page == null) {
-            page = pages.updateAndGet(step / PAGE_SIZE, current -> current == null ? new Page() : current);
+            page = pages.computeIfAbsent(step / pageSize, _ -> new Page(pageSize));
         }
-        int slot = step % PAGE_SIZE;
+        int slot = step % pageSize;
         int _ = (int) INT_ELEMENT.getAndAdd(page.recordCounts, slot, 1);
         if (event instanceof Attempt attempt) {
             addId(page, slot, IdKind.LOGICAL, attempt.logicalId());
@@ -125,8 +136,8 @@ public final class StepTable {
 
     /** Counts a record once for each stream that holds it. */
     int getRecordCount(int step) {
-        Page page = pages.get(step / PAGE_SIZE);
-        return page == null ? 0 : page.recordCounts[step % PAGE_SIZE];
+        Page page = pages.get(step / pageSize);
+        return page == null ? 0 : page.recordCounts[step % pageSize];
     }
 
     /** Must be called once, after the last record and before any query. */
@@ -141,22 +152,21 @@ public final class StepTable {
     /** Returns every step with records, except those whose only record is an attempt with its own ids and payload. */
     public BitSet selectNontrivialSteps() {
         BitSet steps = (BitSet) stepsWithAlteredPayload.clone();
-        streamPageNumbers().forEach(pageNumber -> addNontrivialSteps(pageNumber, steps));
+        pages.forEach((pageNumber, page) -> addNontrivialSteps(pageNumber, page, steps));
         return steps;
     }
 
-    private void addNontrivialSteps(int pageNumber, BitSet steps) {
-        Page page = pages.get(pageNumber);
+    private void addNontrivialSteps(int pageNumber, Page page, BitSet steps) {
         LongSet logicalCollisions = logicalIndex.collisions();
         LongSet deliveryCollisions = deliveryIndex.collisions();
-        for (int slot = 0; slot < PAGE_SIZE; slot++) {
+        for (int slot = 0; slot < pageSize; slot++) {
             int recordCount = page.recordCounts[slot];
             if (recordCount > 0
                     && (recordCount > 1
                             || page.deliveryIds[slot] == 0
                             || logicalCollisions.contains(page.logicalIds[slot])
                             || deliveryCollisions.contains(page.deliveryIds[slot]))) {
-                steps.set(pageNumber * PAGE_SIZE + slot);
+                steps.set(pageNumber * pageSize + slot);
             }
         }
     }
@@ -164,16 +174,12 @@ public final class StepTable {
     private void findCollisions(IdKind kind) {
         IdIndex index = getIndex(kind);
         List<long[]> fingerprints = Stream.concat(
-                        streamPageNumbers().mapToObj(number -> pages.get(number).getFingerprints(kind)),
+                        pages.values().stream().map(page -> page.getFingerprints(kind)),
                         Stream.of(index.overflow().toLongArray()))
                 .toList();
         index.overflow().clear();
         index.overflow().trim();
         index.collisions().addAll(Fingerprints.findDuplicates(fingerprints));
-    }
-
-    private IntStream streamPageNumbers() {
-        return IntStream.range(0, pages.length()).filter(number -> pages.get(number) != null);
     }
 
     private IdIndex getIndex(IdKind kind) {

@@ -3,6 +3,7 @@ package dev.effectcert.verdict.history;
 import dev.effectcert.evidence.EvidenceRecord;
 import dev.effectcert.evidence.EvidenceSource;
 import dev.effectcert.evidence.RecordFilter;
+import dev.effectcert.evidence.StreamId;
 import dev.effectcert.evidence.event.ClaimEvent;
 import dev.effectcert.evidence.event.DeliveryEvent.AbortedRequest;
 import dev.effectcert.evidence.event.DeliveryEvent.AckAnomaly;
@@ -39,7 +40,7 @@ public final class StreamSummary implements AgentFactReader.AgentRecords {
     private static final long TICK_NS = 50_000_000;
     private static final long RECORD_TICK_NS = 10_000_000;
 
-    private final List<String> defects = new ArrayList<>();
+    private final Map<StreamId, String> defectsByStream = new ConcurrentHashMap<>();
     private final List<EvidenceRecord> runRecords = new ArrayList<>();
     private final BitSets sequencesByAgent = new BitSets();
     private final BitSets invalidSequencesByAgent = new BitSets();
@@ -79,13 +80,9 @@ public final class StreamSummary implements AgentFactReader.AgentRecords {
             return record -> summary.addRecord(record, steps, sample, claimBounds);
         };
         StreamSummary total = new StreamSummary(agentCount, closingSteps, servingMembers);
-        total.defects.addAll(source.getRun().listStreams().parallelStream()
-                .flatMap(stream ->
-                        source
-                                .scanStream(stream, RecordFilter.ALL, consumers)
-                                .map(defect -> stream + ": " + defect)
-                                .stream())
-                .toList());
+        source.getRun().listStreams().parallelStream()
+                .forEach(stream -> source.scanStream(stream, RecordFilter.ALL, consumers)
+                        .ifPresent(defect -> total.defectsByStream.put(stream, stream + ": " + defect)));
         summariesByThread.values().forEach(total::addSummary);
         return total;
     }
@@ -153,7 +150,6 @@ public final class StreamSummary implements AgentFactReader.AgentRecords {
     }
 
     private void addSummary(StreamSummary other) {
-        defects.addAll(other.defects);
         runRecords.addAll(other.runRecords);
         sequencesByAgent.addAll(other.sequencesByAgent);
         invalidSequencesByAgent.addAll(other.invalidSequencesByAgent);
@@ -180,7 +176,7 @@ public final class StreamSummary implements AgentFactReader.AgentRecords {
 
     /** Lists the defects of the streams, each with its stream's name. */
     public List<String> listDefects() {
-        return defects.stream().sorted().toList();
+        return defectsByStream.values().stream().sorted().toList();
     }
 
     @Override
@@ -210,12 +206,17 @@ public final class StreamSummary implements AgentFactReader.AgentRecords {
 
     @Override
     public boolean hasUnclosedStream() {
-        return defects.stream().anyMatch(EvidenceSource::isUnclosed);
+        return defectsByStream.values().stream().anyMatch(EvidenceSource::isUnclosed);
     }
 
     /** Returns whether a stream may lack a record that was acknowledged. */
     public boolean hasDamagedStream() {
-        return !defects.stream().allMatch(EvidenceSource::isUnclosed);
+        return !defectsByStream.values().stream().allMatch(EvidenceSource::isUnclosed);
+    }
+
+    /** Returns whether a stream of {@code agent} is unclosed or damaged. */
+    public boolean hasDefectiveStream(int agent) {
+        return defectsByStream.keySet().stream().anyMatch(stream -> stream.agent() == agent);
     }
 
     /** Returns the sequences of the records of {@code agent} that were read. */
@@ -249,9 +250,7 @@ public final class StreamSummary implements AgentFactReader.AgentRecords {
         List<TimeRange> parts = new ArrayList<>();
         long startNs = period.minNs();
         for (int tick : attemptTicksByHost
-                .streamBits(host)
-                .dropWhile(tick -> tick * TICK_NS < period.minNs())
-                .takeWhile(tick -> (tick + 1) * TICK_NS <= period.maxNs())
+                .streamBits(host, Math.ceilDiv(period.minNs(), TICK_NS), Math.floorDiv(period.maxNs(), TICK_NS))
                 .toArray()) {
             parts.add(new TimeRange(startNs, (tick + 1) * TICK_NS));
             startNs = tick * TICK_NS;

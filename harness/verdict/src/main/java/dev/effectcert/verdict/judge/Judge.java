@@ -5,6 +5,7 @@ import dev.effectcert.verdict.FindingListener;
 import dev.effectcert.verdict.Verdict;
 import dev.effectcert.verdict.history.RunHistory;
 import dev.effectcert.verdict.history.StepReader;
+import dev.effectcert.verdict.task.JudgedRun;
 import dev.effectcert.verdict.task.JudgedTask;
 import dev.effectcert.verdict.task.TaskMerger;
 import dev.effectcert.verdict.timeline.CellTraits;
@@ -36,7 +37,8 @@ public final class Judge {
     }
 
     public static Verdict judgeEvidence(EvidenceSource source, FindingListener listener, int batchRecordLimit) {
-        return combineTasks(source, _ -> Optional.empty(), listener, batchRecordLimit);
+        return combineTasks(source, _ -> Optional.empty(), listener, batchRecordLimit)
+                .verdict();
     }
 
     /** Judges one of a run's {@link EvidenceSource#listTasks tasks}. A main task uses {@code cellTraits}, as far as they are known. */
@@ -48,12 +50,12 @@ public final class Judge {
      * Returns the same verdict as {@link #judgeEvidence}, and reuses the results of {@link #judgeTask} that {@code earlierJudgments}
      * has. A main task is judged again if the cells have since shown more.
      */
-    public static Verdict combineTasks(
+    public static JudgedRun combineTasks(
             EvidenceSource source, Function<EvidenceSource, Optional<JudgedTask>> earlierJudgments) {
         return combineTasks(source, earlierJudgments, (_, _) -> {}, StepReader.BATCH_RECORD_LIMIT);
     }
 
-    private static Verdict combineTasks(
+    private static JudgedRun combineTasks(
             EvidenceSource source,
             Function<EvidenceSource, Optional<JudgedTask>> earlierJudgments,
             FindingListener listener,

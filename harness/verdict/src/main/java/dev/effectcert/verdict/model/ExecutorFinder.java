@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,8 +48,8 @@ final class ExecutorFinder {
         builder = new OwnershipBuilder(history, step, premises, gateEntries);
     }
 
-    /** Lists, for each of the first executions to leave a record, the ownerships of its possible executors. */
-    List<List<Ownership>> listExecutions(EngineTraits traits) {
+    /** Lists, for each of the first executions to leave a record, a supplier of the ownerships of its possible executors. */
+    List<Supplier<List<Ownership>>> listExecutions(EngineTraits traits) {
         int agent = step.getAttempts().getFirst().getAgent();
         List<Execution> executions = new ArrayList<>(step.getExecutions());
         executions.sort(Comparator.comparingLong(execution -> clocks.estimateTimeNs(execution.start(), agent)));
@@ -64,7 +65,7 @@ final class ExecutorFinder {
                         result -> result.event().sender(), Collectors.toCollection(ArrayDeque::new)));
 
         Queue<Recorded<GateEntered>> pendingEntries = new ArrayDeque<>(gateEntries.unsent());
-        List<List<Ownership>> ownerships = new ArrayList<>();
+        List<Supplier<List<Ownership>>> ownerships = new ArrayList<>();
         for (Execution execution : executions.subList(0, Math.min(Tolerances.MAX_EXECUTIONS, executions.size()))) {
             // A body that sent nothing has used up its win too.
             while (!pendingEntries.isEmpty() && clocks.isBefore(pendingEntries.peek(), execution.start())) {
@@ -72,36 +73,45 @@ final class ExecutorFinder {
                 var _ = takeWin(wins, entry.event().sender(), entry);
             }
             Optional<Recorded<ClaimReported>> win = takeWin(wins, execution.executor(), execution.start());
-            List<Ownership> candidates = new ArrayList<>();
-            candidates.add(builder.createOwnership(
-                    execution.executor(),
-                    win.flatMap(result -> step.findClaimStart(result.event().dispatch()))
-                            .<List<? extends Recorded<?>>>map(List::of)
-                            .orElse(claimLowerBounds),
-                    // A win that the body did not follow at once may belong to an earlier ownership, which left no
-                    // other record.
-                    win.filter(result -> execution.start().timeNs() - result.timeNs()
-                                    <= premises.timeouts().stallNs())
-                            .<Recorded<?>>map(result -> result)
-                            .orElse(execution.start()),
-                    execution.attempts(),
-                    traits.namesWorkflows()));
-            // An outbox may have held the dependency's delivery too.
-            boolean mayPrecedeTriggers = !premises.needsProof() && traits.hasOutbox();
-            for (Sender executor : listOtherExecutors(execution, traits)) {
-                if (premises.needsProof() && !canProveExecutor(executor, execution, traits)) {
-                    continue;
-                }
-                candidates.add(builder.createOwnership(
-                        executor,
-                        mayPrecedeTriggers ? submission : claimLowerBounds,
-                        execution.start(),
-                        execution.attempts(),
-                        traits.namesWorkflows()));
-            }
-            ownerships.add(candidates);
+            ownerships.add(() -> listCandidates(execution, win, claimLowerBounds, submission, traits));
         }
         return ownerships;
+    }
+
+    private List<Ownership> listCandidates(
+            Execution execution,
+            Optional<Recorded<ClaimReported>> win,
+            List<? extends Recorded<?>> claimLowerBounds,
+            List<? extends Recorded<?>> submission,
+            EngineTraits traits) {
+        List<Ownership> candidates = new ArrayList<>();
+        candidates.add(builder.createOwnership(
+                execution.executor(),
+                win.flatMap(result -> step.findClaimStart(result.event().dispatch()))
+                        .<List<? extends Recorded<?>>>map(List::of)
+                        .orElse(claimLowerBounds),
+                // A win that the body did not follow at once may belong to an earlier ownership, which left no
+                // other record.
+                win.filter(result -> execution.start().timeNs() - result.timeNs()
+                                <= premises.timeouts().stallNs())
+                        .<Recorded<?>>map(result -> result)
+                        .orElse(execution.start()),
+                execution.attempts(),
+                traits.namesWorkflows()));
+        // An outbox may have held the dependency's delivery too.
+        boolean mayPrecedeTriggers = !premises.needsProof() && traits.hasOutbox();
+        for (Sender executor : listOtherExecutors(execution, traits)) {
+            if (premises.needsProof() && !canProveExecutor(executor, execution, traits)) {
+                continue;
+            }
+            candidates.add(builder.createOwnership(
+                    executor,
+                    mayPrecedeTriggers ? submission : claimLowerBounds,
+                    execution.start(),
+                    execution.attempts(),
+                    traits.namesWorkflows()));
+        }
+        return candidates;
     }
 
     /**

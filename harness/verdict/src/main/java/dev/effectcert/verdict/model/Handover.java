@@ -25,6 +25,10 @@ record Handover(
         @Nullable Sender successor,
         Premises premises) {
 
+    Handover withOwner(Ownership newOwner) {
+        return new Handover(newOwner, continuesWorkflow, claimNs, deadlineNs, successor, premises);
+    }
+
     EngineTimeouts timeouts() {
         return premises.timeouts();
     }

@@ -8,12 +8,22 @@ import dev.effectcert.verdict.match.Matcher;
 import dev.effectcert.verdict.timeline.Recorded;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Looks for the losses that permit the repeats or the abandonment of {@code step}, under {@code premises}. */
 public record LossSearch(RunHistory history, StepRecords step, Premises premises) {
     /** Matches each repeat to a distinct loss. */
     public Matcher.Result<Match> matchRepeats(EngineTraits traits) {
-        List<List<Ownership>> executions = new ExecutorFinder(history, step, premises).listExecutions(traits);
+        List<Supplier<List<Ownership>>> suppliers = new ExecutorFinder(history, step, premises).listExecutions(traits);
+        List<Ownership> lastOwners = suppliers.getLast().get();
+        // A broken recovery repeats millions of complete steps, and no loss of their first execution could help.
+        if (suppliers.size() == 2 && lastOwners.stream().allMatch(Ownership::isClaimedAfterCompletion)) {
+            return new Matcher.Counterexample<>(0);
+        }
+        List<List<Ownership>> executions = Stream.concat(
+                        suppliers.stream().limit(suppliers.size() - 1L).map(Supplier::get), Stream.of(lastOwners))
+                .toList();
         StepSuccession succession = new StepSuccession(history.clocks(), step, premises, traits.outboxDelayNs());
         if (executions.stream().flatMap(List::stream).noneMatch(succession::mayBeLost)) {
             return new Matcher.Counterexample<>(0);

@@ -6,6 +6,7 @@ import dev.effectcert.verdict.facts.Fact;
 import dev.effectcert.verdict.facts.Fact.Category;
 import dev.effectcert.verdict.facts.Fact.Kind;
 import dev.effectcert.verdict.timeline.TimeRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,11 +30,44 @@ record Ownership(Sender executor, int agent, Claim claim, Activity activity, Dea
         return activity.startNs();
     }
 
+    boolean isClaimedAfterCompletion() {
+        return claim.earliestNs() > deadlines.completionNs();
+    }
+
     /** Returns whether the executor is only inferred, because another process can have sent its delivery from an outbox. */
     boolean isInferred() {
         return activity.start().event() instanceof Attempt attempt
                 && activity.hasAttempts()
                 && !attempt.sender().equals(executor);
+    }
+
+    /**
+     * Returns this ownership without the disturbances that can neither cause nor date a loss by {@code deadlineNs} and the workflow's
+     * completion. Those follow a pause in the disturbances, since the rules join the ones that overlap.
+     */
+    Ownership withoutLaterFacts(long deadlineNs, EngineTimeouts timeouts) {
+        long lastAttemptNs = activity.hasAttempts() ? activity.attemptTimesNs().getLast() : getStartNs();
+        long lastNs = Math.min(deadlineNs, Math.max(deadlines.completionNs(), lastAttemptNs));
+        // A step's timeout is counted back from its start.
+        long cutoffNs = (timeouts.stepNs() < TimeRange.INFINITY_NS ? Math.max(lastNs, getStartNs()) : lastNs)
+                + timeouts.getSettlementNs()
+                + timeouts.ackNs()
+                + timeouts.stallNs();
+        for (long previousNs = Long.MIN_VALUE; previousNs < cutoffNs; ) {
+            previousNs = cutoffNs;
+            for (Fact fact : facts) {
+                if (isDisturbance(fact) && fact.getStartNs() <= cutoffNs) {
+                    cutoffNs = Math.max(cutoffNs, fact.getEndNs() + timeouts.stallNs());
+                }
+            }
+        }
+        List<Fact> earlyFacts = new ArrayList<>();
+        for (Fact fact : facts) {
+            if (!isDisturbance(fact) || fact.getStartNs() <= cutoffNs) {
+                earlyFacts.add(fact);
+            }
+        }
+        return new Ownership(executor, agent, claim, activity, deadlines, earlyFacts);
     }
 
     Stream<Fact> streamFacts(Kind... kinds) {
@@ -117,7 +151,11 @@ record Ownership(Sender executor, int agent, Claim claim, Activity activity, Dea
     }
 
     private Stream<Fact> streamDisturbances() {
-        return facts.stream().filter(fact -> fact.kind().getCategory() != Category.CONDITION);
+        return facts.stream().filter(Ownership::isDisturbance);
+    }
+
+    private static boolean isDisturbance(Fact fact) {
+        return fact.kind().getCategory() != Category.CONDITION;
     }
 
     private static List<TimeRange> listPeriodsWithout(long fromNs, long toNs, Stream<Fact> causes) {

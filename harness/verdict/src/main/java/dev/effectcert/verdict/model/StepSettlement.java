@@ -22,6 +22,7 @@ public final class StepSettlement {
         Premises premises = Premises.createProven(history.plan());
         return new ExecutorFinder(history, repeated, premises)
                 .listExecutions(new EngineTraits(false, false, false, 0)).stream()
-                        .anyMatch(owners -> owners.getFirst().findSettlementNs(premises.timeouts()) <= record.timeNs());
+                        .anyMatch(owners ->
+                                owners.get().getFirst().findSettlementNs(premises.timeouts()) <= record.timeNs());
     }
 }

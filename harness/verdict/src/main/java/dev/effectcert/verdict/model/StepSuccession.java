@@ -120,7 +120,12 @@ final class StepSuccession implements Matcher.Succession<Ownership, Chain> {
      */
     List<Loss> listLosses(Chain chain, long deadlineNs, @Nullable Sender successor) {
         Ownership owner = chain.getLastOwner();
-        if (chain.claimNs() > owner.deadlines().exitNs() || !mayBeLost(owner) || !chargeRuleCost(owner)) {
+        if (chain.claimNs() > owner.deadlines().exitNs() || !mayBeLost(owner)) {
+            return List.of();
+        }
+        // A step can run again minutes later, and the rules are quadratic in the facts of that time.
+        Ownership earlyOwner = owner.withoutLaterFacts(deadlineNs, premises.timeouts());
+        if (!chargeRuleCost(earlyOwner)) {
             return List.of();
         }
         List<Loss> earlierLosses = chain.losses();
@@ -131,9 +136,10 @@ final class StepSuccession implements Matcher.Succession<Ownership, Chain> {
                 deadlineNs,
                 successor,
                 premises);
-        long limitNs = Math.min(deadlineNs, owner.findSettlementNs(premises.timeouts()));
+        Handover earlyHandover = handover.withOwner(earlyOwner);
+        long limitNs = Math.min(deadlineNs, earlyOwner.findSettlementNs(premises.timeouts()));
         return RULES.stream()
-                .flatMap(rule -> rule.apply(handover))
+                .flatMap(rule -> rule.apply(earlyHandover))
                 .filter(loss ->
                         loss.timeNs() <= limitNs && earlierLosses.stream().noneMatch(loss::isUsedUpBy))
                 .filter(loss -> owner.claim().earliestLossNs() <= loss.cause().getEndNs())
@@ -158,7 +164,7 @@ final class StepSuccession implements Matcher.Succession<Ownership, Chain> {
     }
 
     private Optional<Chain> appendOwner(Chain chain, Ownership owner, long earliestClaimNs) {
-        boolean isRuledOut = owner.claim().earliestNs() > owner.deadlines().completionNs()
+        boolean isRuledOut = owner.isClaimedAfterCompletion()
                 || (premises.needsProof()
                         && (infersSecondExecution(chain, owner)
                                 || owner.getStartNs() < owner.claim().dueNs()));

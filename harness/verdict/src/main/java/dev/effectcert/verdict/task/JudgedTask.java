@@ -118,7 +118,7 @@ public final class JudgedTask {
 
     private void judgeCells(EvidenceSource task, RunHistory history) {
         List<CellEvidence> views = CellEvidence.groupCells(task, history.log().getRecords());
-        cells = ExperimentJudge.judgeTask(task, views);
+        cells = ExperimentJudge.judgeTask(task, views, history::getActivity);
         cells.forEach(cell -> cellItems.putAll(CellItems.evaluateItems(cell)));
         cells.forEach(cell -> finalCellFindings.addAll(cell.listLastingFindings()));
         UnjudgedRepeats.findRepeat(views, history.log().listEvents(InCell.class))

@@ -91,14 +91,14 @@ public final class TaskMerger {
     }
 
     /** {@code tasks} are those of {@code source}, in its order. {@code listener} is the one that judged them. */
-    public static Verdict mergeTasks(EvidenceSource source, List<JudgedTask> tasks, FindingListener listener) {
+    public static JudgedRun mergeTasks(EvidenceSource source, List<JudgedTask> tasks, FindingListener listener) {
         TaskMerger merger = new TaskMerger(source, tasks, listener);
         try {
             merger.fillRows();
         } catch (RuntimeException e) {
             merger.results.failUnfinishedRows(e.toString());
         }
-        return merger.createVerdict();
+        return new JudgedRun(merger.createVerdict(), merger.cells);
     }
 
     private void fillRows() {

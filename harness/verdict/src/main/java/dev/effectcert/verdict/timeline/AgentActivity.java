@@ -30,8 +30,13 @@ public record AgentActivity(int gaplessCount, boolean isIntact, boolean isLost) 
                 hasDefect |= source.readStream(stream, reader).isPresent();
             }
         }
+        return fromSequences(sequences, hasDefect, hasFailed.get());
+    }
+
+    /** {@code sequences} are those of the agent's stored records. */
+    public static AgentActivity fromSequences(BitSet sequences, boolean hasDefect, boolean hasFailed) {
         int gaplessCount = sequences.nextClearBit(0);
         return new AgentActivity(
-                gaplessCount, !hasDefect && gaplessCount == sequences.length(), hasDefect || hasFailed.get());
+                gaplessCount, !hasDefect && gaplessCount == sequences.length(), hasDefect || hasFailed);
     }
 }

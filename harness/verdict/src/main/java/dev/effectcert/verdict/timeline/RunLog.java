@@ -20,11 +20,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The records that belong to no step, indexed. Every list is in record id order. */
 public final class RunLog {
     private final List<EvidenceRecord> records;
     private final Map<Class<?>, List<EvidenceRecord>> recordsByType = new HashMap<>();
+    private final Map<Class<?>, List<? extends Recorded<?>>> eventsByType = new ConcurrentHashMap<>();
     private final SortedMap<Integer, List<EvidenceRecord>> recordsByFault = new TreeMap<>();
     private final Int2ObjectMap<Recorded<WorkflowSubmitted>> submissions = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Recorded<WorkflowCompleted>> completions = new Int2ObjectOpenHashMap<>();
@@ -67,9 +69,11 @@ public final class RunLog {
         return records;
     }
 
-    /** Lists the events of the record class {@code type}. */
+    /** Lists the events of the record class {@code type}. Thread-safe, and cheap enough to be called for each step. */
+    @SuppressWarnings("unchecked")
     public <E extends Event> List<Recorded<E>> listEvents(Class<E> type) {
-        return Recorded.selectEvents(recordsByType.getOrDefault(type, List.of()), type);
+        return (List<Recorded<E>>) eventsByType.computeIfAbsent(
+                type, _ -> List.copyOf(Recorded.selectEvents(recordsByType.getOrDefault(type, List.of()), type)));
     }
 
     public <E extends Event> List<Recorded<E>> listEvents(Class<E> type, int agent) {

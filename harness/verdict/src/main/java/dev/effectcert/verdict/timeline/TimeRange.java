@@ -11,12 +11,14 @@ public record TimeRange(long minNs, long maxNs) {
 
     public static final TimeRange UNBOUNDED = new TimeRange(-INFINITY_NS, INFINITY_NS);
 
+    private static final Comparator<TimeRange> START_ORDER = (first, second) -> Long.compare(first.minNs, second.minNs);
+
     /** Returns the union of {@code ranges} as disjoint ranges, in order. Ranges that only touch stay separate. */
     public static List<TimeRange> mergeRanges(List<TimeRange> ranges) {
         List<TimeRange> merged = new ArrayList<>();
-        for (TimeRange range : ranges.stream()
-                .sorted(Comparator.comparingLong(TimeRange::minNs))
-                .toList()) {
+        List<TimeRange> sorted = new ArrayList<>(ranges);
+        sorted.sort(START_ORDER);
+        for (TimeRange range : sorted) {
             TimeRange first = merged.isEmpty() || merged.getLast().maxNs <= range.minNs ? range : merged.removeLast();
             merged.add(new TimeRange(first.minNs, Math.max(first.maxNs, range.maxNs)));
         }
@@ -37,9 +39,11 @@ public record TimeRange(long minNs, long maxNs) {
 
     /** Returns how much of this range the disjoint {@code ranges} cover. */
     public long measureOverlapNs(List<TimeRange> ranges) {
-        return ranges.stream()
-                .mapToLong(range -> Math.max(0, intersectRange(range).getLengthNs()))
-                .sum();
+        long overlapNs = 0;
+        for (TimeRange range : ranges) {
+            overlapNs += Math.max(0, intersectRange(range).getLengthNs());
+        }
+        return overlapNs;
     }
 
     public TimeRange addMargin(long marginNs) {
@@ -48,10 +52,9 @@ public record TimeRange(long minNs, long maxNs) {
 
     /** Returns the parts of this range that none of {@code ranges} covers, in order. */
     public List<TimeRange> subtractRanges(List<TimeRange> ranges) {
-        List<TimeRange> overlapping = ranges.stream()
-                .filter(this::overlapsRange)
-                .sorted(Comparator.comparingLong(TimeRange::minNs))
-                .toList();
+        List<TimeRange> overlapping = new ArrayList<>(ranges);
+        overlapping.removeIf(range -> !overlapsRange(range));
+        overlapping.sort(START_ORDER);
         List<TimeRange> gaps = new ArrayList<>();
         long startNs = minNs;
         for (TimeRange range : overlapping) {
