@@ -31,7 +31,7 @@ In a schedule that point was reached at once, on old hosts too. The two real tra
 | **Restart after every second miss from 6 to 24** | Chosen, and not measured again. Nothing changes for the first six attempts, and the last 24 let the processes age |
 | Let only a reply's own request name the workflow | Not built. It removes this race, but would make the points of pipelined Redis transactions less exact |
 
-A cell restarts no host while it restages a survived fault, so that can still miss such a message. It is in the known issues.
+A restaging that misses such a message [moves to a cell of its own](bug-queue-5-restaging-misses.md).
 
 ## Ruled out
 

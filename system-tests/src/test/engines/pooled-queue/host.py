@@ -46,6 +46,7 @@ class Session:
     def __init__(self, port: int) -> None:
         self._connection = HTTPConnection("127.0.0.1", port)
         self._lock = Lock()
+        self.has_reconnected = False
 
     def call_store(self, operation: str, **parameters: Any) -> Any:
         with self._lock:
@@ -54,6 +55,7 @@ class Session:
                     return send_request(self._connection, operation, **parameters)
                 except (OSError, HTTPException):
                     self._connection.close()
+                    self.has_reconnected = True
                     time.sleep(POLL_SECONDS)
 
 
@@ -103,6 +105,8 @@ class Host:
         # This keeps the pause that closed the connection out of the lease of the next workflow.
         if "idle-timeout" in OPTIONS and pool.has_closed_connection():
             time.sleep(LEASE_SECONDS + 0.5)
+        if "announce" in OPTIONS and not session.has_reconnected:
+            session.call_store("announce", id=workflow["workflowId"])
         session.call_store("insert", id=workflow["workflowId"], workflow=workflow)
         if not workflow["awaitsDispatch"]:
             start_thread(claim_and_run, workflow["workflowId"], 0.7 if is_late else 0.0)

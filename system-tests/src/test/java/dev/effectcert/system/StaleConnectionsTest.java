@@ -7,6 +7,8 @@ import dev.effectcert.evidence.bundle.Bundle;
 import dev.effectcert.evidence.cell.CellEvidence;
 import dev.effectcert.evidence.event.ExperimentEvent.ExperimentStarted;
 import dev.effectcert.evidence.event.HostEvent.HostExited;
+import dev.effectcert.evidence.experiment.ExperimentAttempt;
+import dev.effectcert.evidence.experiment.HostSurvival;
 import dev.effectcert.plan.experiment.ActionKind;
 import dev.effectcert.plan.experiment.Experiment;
 import dev.effectcert.plan.experiment.Injection;
@@ -21,9 +23,14 @@ import dev.effectcert.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +74,44 @@ class StaleConnectionsTest {
                 .containsSubsequence("CRASH_SERVICES", "exit", "exit", "exit", "HOLD_STEP", "CRASH_SERVICES")
                 .last()
                 .isEqualTo("CRASH_SERVICES");
+    }
+
+    /** After the first restaging no host sends the message, and a restart would erase that restaging. */
+    @Test
+    void shouldRestageAFaultOnADedicatedCellIfOnlyNewHostsSendItsMessage() throws Exception {
+        writeEngine("announce");
+        Files.writeString(directory.resolve("profile.yaml"), TestProfiles.readShortLoad("slow-step") + """
+                experiments:
+                  enabled: true
+                  pairsPerFault: 0
+                  batchSize: 1
+                  filter: '^In a 2-step workflow: (?!.*;)(?=.*reply to "POST /announce")(?=.*crash the services)'
+                """);
+
+        // One scenario is too few for a pass.
+        CommandProcess.runCommand(
+                directory, "run --engine engine.yaml --profile profile.yaml --seed 1 --cells 1 --output out", 2);
+
+        Map<Experiment, Boolean> survivalByExperiment = new HashMap<>();
+        List<Long> missCounts = new ArrayList<>();
+        for (CellEvidence cell : CellEvidence.readCells(Bundle.open(directory.resolve("out/evidence")))) {
+            HostSurvival survival = new HostSurvival(cell.getRecords());
+            List<ExperimentAttempt> attempts =
+                    ExperimentAttempt.listAttempts(
+                                    cell.getRecords(), cell.getPlan().getStallThreshold())
+                            .stream()
+                            .filter(attempt ->
+                                    attempt.experiment().describeExperiment().contains("announce"))
+                            .toList();
+            attempts.forEach(attempt -> survivalByExperiment.merge(
+                    attempt.experiment(), !attempt.needsRetry() && !survival.isErased(attempt), Boolean::logicalOr));
+            missCounts.addAll(attempts.stream()
+                    .filter(attempt -> attempt.status() == ExperimentAttempt.Status.POINT_NOT_REACHED)
+                    .collect(Collectors.groupingBy(ExperimentAttempt::experiment, Collectors.counting()))
+                    .values());
+        }
+        assertThat(survivalByExperiment).hasSizeGreaterThan(1).doesNotContainValue(false);
+        assertThat(missCounts).isNotEmpty().allMatch(count -> count <= 3);
     }
 
     /** Only the engine with no-renewals is broken. */
