@@ -8,6 +8,7 @@ import dev.effectcert.experiment.scheduler.RerunPlanner;
 import dev.effectcert.experiment.scheduler.RetryRules;
 import dev.effectcert.plan.experiment.Trace;
 import dev.effectcert.supervisor.task.Waits;
+import dev.effectcert.verdict.experiment.CellItems;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +110,10 @@ public final class JobRunner {
                 return new JobReport(false, planner.planFollowUpBatches(followUps));
             }
         }
-        return new JobReport(!cell.hasFailedTrace(job.experiment()), List.of());
+        return new JobReport(
+                !cell.hasFailedTrace(job.experiment())
+                        || CellItems.isTraceDisturbed(job.experiment(), cell.listOutcomes()),
+                List.of());
     }
 
     /** After noise the job returns to the queue, since its cause may be this cell or this machine. */

@@ -401,6 +401,14 @@ class JobRunnerTest {
         assertThat(cell.attemptCount).isEqualTo(3);
     }
 
+    @Test
+    void shouldReturnAFailedTraceToTheQueueIfTheLabDisturbedOneOfItsRuns() {
+        cell.status = Status.LAB_NOISE;
+        cell.hasFailedTrace = true;
+
+        assertThat(runner.runJob(new Job(CRASH.experiment(), true, true))).isEqualTo(JobReport.RETRY);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"INAPPLICABLE", "POINT_NOT_REACHED", "ACTION_NOT_APPLIED", "UNEXPLAINED_IN_BATCH"})
     void shouldPassOnAMissOfABatchToRunAlone(Status status) {
