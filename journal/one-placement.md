@@ -46,5 +46,13 @@ the agent reports 256 MiB of available memory, and descriptors, for each new one
 
 On 12 agents with 5 runs, the last verdict fell from 1,417 to 1,136 s. **The mean time rises by 5 to 14%,** since the next load takes agents that the earlier runs' cells would have had.
 
-I had expected more. The trace shows what remains: agents with hosts are half idle during a load, and while a load waits for running experiments; and the last wave's load and window are 700 s on four agents.
+With a long queue, all loads would run first. So hosts give way only while the runs that have only cell items left could not fill the lab. With 36 runs in groups of 50 hosts on 24 agents, seed 0:
+
+| Hosts give way | Last verdict | Mean time to a verdict | Longest time without a working cell |
+|---|---|---|---|
+| Never | 4,900 s | 1,801 s | 56 s |
+| Always | 4,082 s | 2,166 s | 136 s |
+| **Up to that backlog** (chosen) | 4,112 s | 1,961 s | 82 s |
+
+I had expected more. The trace shows what remains: agents with hosts were half idle during a load, and while a load waited for running experiments, both of which a later change removed; and the last wave's load and window are 700 s on four agents.
 Two working loads on one agent would shorten that. They were not tried, since a starved main task costs a whole load.

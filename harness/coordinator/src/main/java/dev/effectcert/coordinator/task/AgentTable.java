@@ -32,6 +32,10 @@ public final class AgentTable {
             boolean isResponding,
             Set<String> excludedRunIds,
             Map<String, Integer> failureCountsByRun) {
+        Machine withoutSpareHosts() {
+            return new Machine(member, capacity.withoutSpareHosts(), isResponding, excludedRunIds, failureCountsByRun);
+        }
+
         Capacity getMainCapacity() {
             return new Capacity(capacity.maxHostCount(), capacity.maxMainTaskCount());
         }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Starts the main tasks that {@link MainPlacer} allows, during one pass of the scheduler. */
 final class MainScheduler {
@@ -24,7 +25,6 @@ final class MainScheduler {
 
     MainScheduler(TaskTable table, List<AgentTable.Machine> machines, int pendingAgentCount) {
         this.table = table;
-        this.machines = machines;
         this.pendingAgentCount = pendingAgentCount;
         table.getQueue().admittedRuns().forEach(request -> admittedRuns.put(request.runId(), request));
         for (TaskRecord task : table.listUnjudgedTasks()) {
@@ -42,6 +42,9 @@ final class MainScheduler {
                 runIdsWithLostTask.add(task.id().runId());
             }
         }
+        this.machines = hasCellBacklog(machines)
+                ? machines.stream().map(AgentTable.Machine::withoutSpareHosts).toList()
+                : machines;
     }
 
     /** Returns the new tasks. An admitted run that is not active yet, or whose lost task is not judged yet, gets none, but later runs leave its room free. */
@@ -92,6 +95,28 @@ final class MainScheduler {
 
     SchedulerSnapshot createSnapshot(Map<String, RunActivity> activitiesByRun) {
         return new SchedulerSnapshot(machines, pendingAgentCount, List.copyOf(layouts), activitiesByRun);
+    }
+
+    /**
+     * Returns whether the runs that have only cell items left could fill the lab with their main tasks. Quiet windows then keep their agents
+     * for cells, or a long queue would run every load before any run had its verdict.
+     */
+    private boolean hasCellBacklog(List<AgentTable.Machine> allMachines) {
+        Set<String> workingRunIds = layouts.stream()
+                .filter(MainLayout::isWorking)
+                .map(layout -> layout.request().runId())
+                .collect(Collectors.toSet());
+        long hostCount = admittedRuns.values().stream()
+                .filter(run -> table.findRun(run.runId()).isPresent()
+                        && !workingRunIds.contains(run.runId())
+                        && !table.getCoverage(run.runId()).queuedItems().isEmpty()
+                        && !needsMainTask(run.runId()))
+                .mapToLong(MainRequest::countHosts)
+                .sum();
+        return hostCount
+                >= allMachines.stream()
+                        .mapToLong(machine -> machine.capacity().maxHostCount())
+                        .sum();
     }
 
     private Optional<WorkItem> findMainItem(String runId) {

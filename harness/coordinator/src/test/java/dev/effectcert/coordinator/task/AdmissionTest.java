@@ -190,6 +190,23 @@ class AdmissionTest {
         assertThat(snapshot.sumUsage("0").hosts()).isLessThanOrEqualTo(64);
     }
 
+    @ParameterizedTest
+    @CsvSource({"56, 1", "64, 0"})
+    void shouldLeaveAQuietWindowsAgentToABacklogOfCells(int backlogHostCount, int expectedCount) {
+        machines.add(new AgentTable.Machine(
+                new TaskMember("0", 1), new AgentCapacity(1, 1, 64, 3, 0, 100), true, Set.of(), Map.of()));
+        admitRuns(createLarge(48));
+        table.putTask(table.listUnjudgedTasks()
+                .getFirst()
+                .withReport(new WorkReport(false, true, List.of()))
+                .withState(TaskRecord.State.DRAINING));
+        MainRequest backlog = createLarge(backlogHostCount).createRequest("backlog");
+        admittedRuns.add(backlog);
+        table.activateRun(createRun(backlog, 1).withItems(List.of(new WorkItem("a", 0), new WorkItem("b", 0))), 0);
+
+        assertThat(admitRuns(createLarge(48))).hasSize(expectedCount);
+    }
+
     @Test
     void shouldLimitTheRunsWhoseCellsOutlastTheirMainTask() {
         addMachines(1, new Capacity(8, 1));

@@ -38,6 +38,10 @@ public record AgentCapacity(
         return Math.min(DEFAULT_CELLS_PER_CORE * coreCount, DEFAULT_MAX_CELLS);
     }
 
+    public AgentCapacity withoutSpareHosts() {
+        return new AgentCapacity(slotCount, maxTaskCount, maxHostCount, maxMainTaskCount, slotCountBesideLoad);
+    }
+
     public AgentCapacity withMaxHostCount(int count) {
         return new AgentCapacity(slotCount, maxTaskCount, count, maxMainTaskCount, slotCountBesideLoad, spareHostCount);
     }
