@@ -5,9 +5,7 @@ import dev.effectcert.coordinator.task.ItemDurations.Estimate;
 import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.experiment.scheduler.JobTier;
 import dev.effectcert.plan.experiment.CellKind;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,9 +29,7 @@ final class RunDemand {
     private final Map<String, Integer> openCellCountsByKind = new HashMap<>();
     private final Map<String, Integer> queuedCountsByKind = new HashMap<>();
     private final CellTiers tiers = new CellTiers();
-
-    /** The queued items that this pass may still place. */
-    private final LinkedList<Estimate> items = new LinkedList<>();
+    private final ItemOrder order = new ItemOrder();
 
     /** The work of the queued items for ordinary cells. */
     private double queuedSeconds;
@@ -46,7 +42,7 @@ final class RunDemand {
         this.durations = durations;
         for (WorkItem item : queuedItems) {
             if (!item.needsMachines()) {
-                items.add(durations.estimateItem(item));
+                order.addQueuedItem(durations.estimateItem(item));
                 countQueuedItem(item, 1);
                 hasPendingTrace |= item.isTrace();
             }
@@ -60,35 +56,31 @@ final class RunDemand {
     }
 
     /**
-     * Must follow the addition of the open cells. The tiers run in their order, but an item that lasts as long as the work that remains
-     * for each cell is due at once, since it would otherwise end the run alone.
+     * Must follow the addition of the open cells.
      *
      * @param runCount the runs that compete for the machines, including this one
      */
     void planOrder(int runCount) {
         // A cell idles through its quiet window, at the cost of the other runs.
         minSecondsPerCell = durations.getJobDurations().quiet() * MIN_WORK_PER_QUIET_TIME * (runCount - 1) / runCount;
-        double secondsPerCell = queuedSeconds / Math.max(1, tiers.countCellsUpTo(JobTier.RESTAGING));
-        items.sort(Comparator.comparing(
-                        (Estimate estimate) -> estimate.isLeading() || estimate.pathSeconds() >= secondsPerCell
-                                ? JobTier.RESTARTING
-                                : estimate.tier())
-                .thenComparing(Estimate.ORDER));
+        order.sortItems(queuedSeconds / Math.max(1, tiers.countCellsUpTo(JobTier.RESTAGING)));
     }
 
     Optional<WorkItem> pollItem() {
-        return Optional.ofNullable(items.poll()).map(Estimate::item);
+        return order.pollItem().map(Estimate::item);
     }
 
     /** Leaves out of this pass the items that fit the same cells as {@code item}. */
     void skipItemsLike(WorkItem item) {
         JobTier tier = getTier(item);
         String cellKind = item.cellKind();
-        items.removeIf(other -> other.tier() == tier && other.item().cellKind().equals(cellKind));
+        order.removeItems(
+                other -> other.tier() == tier && other.item().cellKind().equals(cellKind));
     }
 
     void addRunningItem(WorkItem item) {
         hasRunningItem = true;
+        order.addRunningItem(durations.estimateItem(item));
         if (item.isOrdinary()) {
             tiers.addWorkingCell(getTier(item));
         }

@@ -14,6 +14,7 @@ import dev.effectcert.plan.experiment.Release;
 import dev.effectcert.plan.experiment.WorkflowShape;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +125,28 @@ class RunDemandTest {
         assertThat(demand.needsNewCell(
                         new WorkItem("trace", 0, new Job(CRASH, /* traced= */ true, /* required= */ true))))
                 .isTrue();
+    }
+
+    /** The queue begins a round every 8.8 s. Alone, the slow crashes would do so every 22.5 s, and the others every 6.5 s. */
+    @Test
+    void shouldMixTheLongestAndTheShortestItemsAtTheMeanRateOfRounds() {
+        WorkItem crash = createItem(CRASH);
+        WorkItem slowCrash = createItem(CRASH.withInjections(
+                List.of(new Injection(Point.COMPLETION, ActionKind.CRASH_HOST, Release.RECOVERY_DEADLINE))));
+        RunDemand demand = createDemand(
+                Stream.concat(Collections.nCopies(600, crash).stream(), Collections.nCopies(100, slowCrash).stream())
+                        .toList());
+        demand.planOrder(1);
+
+        List<WorkItem> placed = new ArrayList<>();
+        while (placed.size() < 100) {
+            placed.add(demand.pollItem().orElseThrow());
+            demand.recordPlacement(placed.getLast());
+        }
+
+        assertThat(placed).startsWith(slowCrash);
+        // That is their share of the queued work.
+        assertThat(Collections.frequency(placed, slowCrash)).isBetween(36, 38);
     }
 
     private static List<WorkItem> listOrder(List<WorkItem> items, int cellCount) {
