@@ -2,6 +2,7 @@ package dev.effectcert.coordinator.task;
 
 import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkItems;
+import dev.effectcert.experiment.scheduler.Job;
 import dev.effectcert.verdict.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +42,7 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
         Set<Outcome> outcomes = EnumSet.of(run.skipsWork() ? Outcome.RUNNER_BLOCKED : Outcome.PASS);
         boolean awaitsMainWork = run.items().stream().anyMatch(WorkItem::needsMachines);
         boolean abandonsCells = false;
+        TraceFollowUps traces = new TraceFollowUps();
         for (TaskRecord task : tasks) {
             for (TaskRecord.Attempt attempt : task.attempts()) {
                 // The report that planned the item may not have been stored before a takeover.
@@ -52,13 +54,21 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
                 }
                 awaitsMainWork &= attempt.item().needsMachines() && attempt.report() == null;
                 if (attempt.report() != null) {
-                    attempt.report().followUps().forEach(planner);
+                    Job job = attempt.item().job();
+                    if (job != null && job.traced()) {
+                        boolean isDiscarded =
+                                attempt.result() != null && !coversItem(attempt.result(), task.hasCompleteSeal());
+                        traces.addReport(job, isDiscarded, attempt.report().followUps());
+                    } else {
+                        attempt.report().followUps().forEach(planner);
+                    }
                     // Controls that failed in a discarded attempt may pass in the next.
                     abandonsCells |= attempt.report().abandonsCells()
                             && !(attempt.item().needsMachines() && attempt.result() == WorkResult.INCONCLUSIVE);
                 }
             }
         }
+        traces.listItems().forEach(planner);
         // The abort that follows the last attempt at the main work may not have been stored before a takeover.
         awaitsMainWork &= tallies.entrySet().stream()
                 .noneMatch(entry -> entry.getKey().needsMachines()
@@ -94,6 +104,10 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
                 || (hasEnded && tally.attemptCount >= MAX_BATCH_ATTEMPT_COUNT);
     }
 
+    private static boolean coversItem(WorkResult result, boolean isSealed) {
+        return isSealed && result != WorkResult.INCONCLUSIVE && result != WorkResult.PROCESS_FAILED;
+    }
+
     /** Returns the best outcome that {@code attempt} allows. A finding counts from any task, but only a sealed one covers. */
     private static Outcome addAttempt(ItemTally tally, TaskRecord.Attempt attempt, boolean isSealed) {
         tally.attemptCount++;
@@ -108,7 +122,7 @@ record RunCoverage(List<WorkItem> queuedItems, boolean awaitsMainWork, Outcome o
                 && ++tally.processFailureCount >= MIN_PROCESS_FAILURE_COUNT) {
             result = WorkResult.BLOCKED;
         }
-        tally.isCovered |= isSealed && result != WorkResult.INCONCLUSIVE && result != WorkResult.PROCESS_FAILED;
+        tally.isCovered |= coversItem(result, isSealed);
         return switch (result) {
             case VIOLATED -> Outcome.FAIL;
             case BLOCKED -> Outcome.BLOCKED;

@@ -18,8 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchCoverageTest {
     private static final List<Job> JOBS =
@@ -92,6 +95,28 @@ class BatchCoverageTest {
         assertThat(computeCoverage().outcome()).isEqualTo(Outcome.PASS);
         assertThat(ItemCounts.countItems(RUN, tasks).experiments())
                 .isEqualTo(new Progress.ExperimentCounts(0, 4, 4, 1, 3));
+    }
+
+    /** The repetition can run on a cell that is older than the lost one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldQueueOnlyTheNewJobsOfARepeatedTrace(boolean isRepeatedOnOlderCell) {
+        WorkItem trace = new WorkItem("trace", 0, new Job(JOBS.getFirst().experiment(), true, true));
+        ScheduledRun run = RUN.withItems(List.of(trace));
+        WorkItem firstBatch = WorkItems.fromBatches(List.of(JOBS.subList(0, 2))).getFirst();
+        addSealedTask(trace, WorkResult.INCONCLUSIVE, firstBatch);
+        addSealedTask(firstBatch, WorkResult.PASSED);
+        addSealedTask(trace, WorkResult.PASSED, BATCH);
+        if (isRepeatedOnOlderCell) {
+            Collections.reverse(tasks);
+        }
+
+        assertThat(RunCoverage.computeCoverage(run, tasks).queuedItems()).containsExactly(SINGLES.getLast());
+        assertThat(RunCoverage.computeCoverage(run, tasks).outcome()).isEqualTo(Outcome.RUNNER_BLOCKED);
+
+        addSealedTask(SINGLES.getLast(), WorkResult.PASSED);
+
+        assertThat(RunCoverage.computeCoverage(run, tasks).outcome()).isEqualTo(Outcome.PASS);
     }
 
     private RunCoverage computeCoverage() {
