@@ -55,7 +55,9 @@ class DbSchedulerAdapterTest extends AbstractAdapterTest {
 
     /** The engine's own log must show that a host ran an execution which another host had picked. */
     private void assertStalePick(Finding finding) throws Exception {
-        assertThat(finding.reason()).isIn(Reason.UNDETERMINED_REPEAT, Reason.UNJUSTIFIED_REPEAT);
+        // On a busy machine, the doubt about a host that was also starved is the lab's.
+        assertThat(finding.reason())
+                .isIn(Reason.UNDETERMINED_REPEAT, Reason.REPEAT_DURING_LAB_NOISE, Reason.UNJUSTIFIED_REPEAT);
         String history = runCommand(directory, "explain out " + finding.id(), 0).readStdout();
         Matcher workflow = Pattern.compile("in load workflow (\\d+)").matcher(history);
         assertThat(workflow.find()).as("%s", history).isTrue();

@@ -77,8 +77,7 @@ public final class CellCapacity {
     public enum State {
         STARTING,
         WORKING,
-        IDLE,
-        FINISHING
+        IDLE
     }
 
     /** One cell, from its order to its end. */

@@ -26,7 +26,7 @@ public record Job(
     /** A cell that takes one job, and so may restart its hosts without erasing another fault. */
     public static final String DEDICATED_CELL_KIND = "DEDICATED";
 
-    /** @param number greater than that of the job which this one replaces */
+    /** Why a job runs again. Its {@code number} is greater than that of the job which it replaces. */
     public record Rerun(Kind kind, int number) {
         public enum Kind {
             /** Runs like the planned job, whose attempts have turned out to give no coverage. */

@@ -108,7 +108,7 @@ final class SimulatedMachine implements Machine {
     private static double countCellCores(SimulatedDeployment cell) {
         return switch (cell.getCellState()) {
             case STARTING -> CORES_PER_STARTING_CELL;
-            case WORKING, FINISHING -> cell.workload.cellCoreCount();
+            case WORKING -> cell.workload.cellCoreCount();
             case IDLE -> HOSTS_PER_CELL * CORES_PER_IDLE_HOST;
         };
     }
