@@ -15,6 +15,8 @@ final class RunDemand {
     // A special cell serves few items, and each further one costs a start.
     private static final int MIN_ITEMS_PER_SPECIAL_CELL = 2;
     private static final int MAX_ITEMS_PER_SPECIAL_CELL = 8;
+    // The agents leave a fifth of their memory free, or more.
+    private static final int DRAINING_CELLS_PER_RERUN_CELL = 8;
     private static final double MIN_WORK_PER_QUIET_TIME = 0.5;
 
     final ScheduledRun run;
@@ -30,6 +32,11 @@ final class RunDemand {
     private final Map<String, Integer> queuedCountsByKind = new HashMap<>();
     private final CellTiers tiers = new CellTiers();
     private final ItemOrder order = new ItemOrder();
+
+    private int drainingCellCount;
+
+    /** The draining cells that were started for a rerun, possibly without room. */
+    private int drainingRerunCellCount;
 
     /** The work of the queued items for ordinary cells. */
     private double queuedSeconds;
@@ -53,6 +60,11 @@ final class RunDemand {
     void addOpenCells(WorkItem cellItem, int count) {
         openCellCountsByKind.merge(cellItem.cellKind(), count, Integer::sum);
         tiers.addCells(getTier(cellItem), cellItem.isOrdinary() ? count : 0);
+    }
+
+    void addDrainingCell(WorkItem firstItem) {
+        drainingCellCount++;
+        drainingRerunCellCount += isRerun(firstItem) ? 1 : 0;
     }
 
     /**
@@ -144,20 +156,26 @@ final class RunDemand {
 
     /**
      * The first cell of a special kind needs no room, since the ordinary ones may have taken it all. Nor does the first for a rerun,
-     * which would otherwise wait for the quiet windows of the other cells.
+     * which would otherwise wait for the quiet windows of the other cells, unless many such cells are in theirs.
      */
     boolean allowsNewCell(WorkItem item, boolean hasRoom) {
         int cellCount = openCellCountsByKind.getOrDefault(item.cellKind(), 0);
-        if (item.isOrdinary()) {
-            return hasRoom || (cellCount == 0 && item.hasJob(job -> job.rerun() != null));
+        if (item.isOrdinary() || item.cellKind().equals(Job.DEDICATED_CELL_KIND)) {
+            return hasRoom
+                    || (cellCount == 0
+                            && isRerun(item)
+                            && drainingRerunCellCount * DRAINING_CELLS_PER_RERUN_CELL <= drainingCellCount);
         }
         // The faults of members last long, and many end their cell.
         return cellCount == 0
                 || (hasRoom && item.cellKind().equals(CellKind.MEMBER_FAULTS.name()))
-                || (hasRoom && item.cellKind().equals(Job.DEDICATED_CELL_KIND))
                 || (hasRoom
                         && cellCount * computeItemsPerSpecialCell()
                                 < queuedCountsByKind.getOrDefault(item.cellKind(), 0));
+    }
+
+    private static boolean isRerun(WorkItem item) {
+        return item.hasJob(job -> job.rerun() != null);
     }
 
     /** A special cell gets no more items than the mean cell still has, or it would end long after the others. */

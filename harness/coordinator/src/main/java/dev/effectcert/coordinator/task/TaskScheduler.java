@@ -152,6 +152,7 @@ final class TaskScheduler {
         } else if (load != null) {
             load.cellCount++;
             load.drainingCellCount++;
+            demand.addDrainingCell(cell.attempts().getFirst().item());
         }
     }
 

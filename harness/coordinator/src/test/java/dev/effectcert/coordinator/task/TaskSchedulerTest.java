@@ -232,6 +232,30 @@ class TaskSchedulerTest {
         assertThat(countRunningCells("run")).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 1", "16, 3"})
+    void shouldStartOnlyAFewDedicatedCellsOnAFullMachine(int cellCount, int expectedCount) {
+        capacity = new AgentCapacity(cellCount, cellCount);
+        addRun(streamCrashes(cellCount));
+        scheduleItems();
+        reportCellItems();
+        scheduleItems();
+        Job dedicated = CRASH.createRerun(Job.Rerun.Kind.DEDICATED_RESTAGING);
+        table.putTask(table.listUnjudgedTasks()
+                .getFirst()
+                .withFollowUps(IntStream.range(0, 10)
+                        .mapToObj(index -> new WorkItem("dedicated-" + index, 0, dedicated))
+                        .toList()));
+
+        for (int pass = 0; pass < 10; pass++) {
+            scheduleItems();
+            listRunningCells()
+                    .forEach(cell -> table.putTask(cell.withReport(REPORT).withState(TaskRecord.State.DRAINING)));
+        }
+
+        assertThat(table.listUnjudgedTasks()).hasSize(cellCount + expectedCount);
+    }
+
     private static Stream<WorkItem> streamRestagings(int count) {
         Experiment reset = CRASH.experiment()
                 .withInjections(
