@@ -14,6 +14,8 @@ import dev.effectcert.evidence.event.RunEvent.ClockMarker;
 import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.WorkflowEvent.WorkflowCompleted;
 import dev.effectcert.protocol.manifest.Guarantee;
+import dev.effectcert.verdict.judge.Judge;
+import dev.effectcert.verdict.timeline.CellTraits;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +121,21 @@ class MainTaskTest {
         run.loseTask(FIRST_TASK, lossMs);
 
         assertVerdictWithSecondTask(expected, 0);
+    }
+
+    /** The restarted host recovers its step at 17 s, after its deadline. */
+    @ParameterizedTest
+    @CsvSource({"20000, false, BLOCKED", "17500, false, INCONCLUSIVE", "20000, true, INCONCLUSIVE"})
+    void shouldKeepAContradictionOfTheManifestOnceItIsFinal(long lossMs, boolean hasLongStall, ItemResult expected) {
+        StepScript script = MistakeScripts.recoverCrashedStep(History.RESTARTED_A, 17_000);
+        if (hasLongStall) {
+            script.stallAgent(1000, 16_000);
+        }
+        FencedEvidence task = new FencedEvidence(
+                script.history.addWatermarks().toEvidence(), record -> History.getTimeMs(record) <= lossMs);
+
+        assertThat(Judge.judgeTask(task, CellTraits.NONE).evaluateItem(WorkIds.MAIN))
+                .isEqualTo(expected);
     }
 
     /** An outbox has 13 s. */

@@ -42,12 +42,17 @@ public final class Finality {
             Reason.UNDECLARED_SETTING,
             Reason.REPEAT_DURING_LAB_NOISE);
 
+    /** The manifest is wrong, unless a long stall of the harness has caused these. */
+    private static final Set<Reason> CONTRADICTIONS =
+            Set.of(Reason.RECOVERY_DEADLINE_EXCEEDED, Reason.OWNERSHIP_IS_LEASE);
+
     private static final Set<Reason> RESENDS = Set.of(Reason.ENDLESS_REDELIVERY, Reason.HORIZON_EXCEEDED);
 
     private final RunHistory history;
     private final Completeness completeness;
     private final MissingEffectAges ages;
     private final boolean isDrained;
+    private final boolean hasLongStall;
     private final boolean isDisturbed;
 
     // Both are created on demand, since a deployment that ends normally needs neither.
@@ -60,9 +65,10 @@ public final class Finality {
         this.completeness = completeness;
         ages = new MissingEffectAges(history, completeness);
         isDrained = completeness.isWhole() && quietViolations.isEmpty();
+        hasLongStall = HarnessStalls.findLongStall(history).isPresent();
         isDisturbed = !completeness.isWhole()
                 || quietViolations.stream().anyMatch(finding -> finding.reason() == Reason.QUIET_NOT_OBSERVED)
-                || HarnessStalls.findLongStall(history).isPresent();
+                || hasLongStall;
     }
 
     /** Returns whether an outbox would have sent the missing effect of {@code step} by now. */
@@ -119,10 +125,11 @@ public final class Finality {
     }
 
     /** Returns whether another attempt at the work cannot make up for {@code reason}, since a rare defect does not recur. */
-    private static boolean isLasting(Reason reason) {
+    private boolean isLasting(Reason reason) {
         return reason.getStatus() == Status.UNMET
                 || EXCUSABLE_REPEATS.contains(reason)
                 || RESENDS.contains(reason)
+                || (CONTRADICTIONS.contains(reason) && !hasLongStall)
                 || ResultTable.INDEPENDENT_OF_STALLS.contains(reason);
     }
 
