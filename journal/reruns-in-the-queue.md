@@ -41,10 +41,20 @@ The judge on a running cell was compared with the judge on the sealed one, for a
 
 Neither run had a disturbed cell, so only `SealedCellTest` shows that case.
 
-MEASUREMENTS
+Each row below is one run of `thorough` with a small load, no pairs and a quiet floor of 40 s, on 6 cores of a busy machine. Every run passed, with one quiet window.
+
+| Engine and filter | Build | Items counted | Stage `quiet`, beyond its window | Harness time |
+|---|---|---|---|---|
+| db-scheduler: long workflows; resets and crashes of the services in 3 steps and in schedules | c7bf4387 | 142 | 27 s | 322 s |
+| The same | With reruns | 186 | 4 s | 262 s |
+| DBOS: resets and crashes of the services in child workflows | With reruns | 143 | 3 s | 129 s |
+| DBOS: the same faults at every `BEGIN` | With reruns | 31 | 4 s | 111 s |
+
+The first run shared its cores with other runs, so only the stage `quiet` compares. No DBOS run missed a restaging, so only the test's engine has needed a dedicated cell.
 
 ## Open
 
 - A restart at the start of a job is reported at that job's end. In the db-scheduler run above, one restaging so began 42 s after its fault was erased.
 - A stall of the lab discards an attempt even if it ends long before the tested step. For a workflow of 1,000 steps that can cost minutes.
+- On a full machine, the cells for reruns are limited to an eighth of the others. Further ones wait for the windows.
 - A lost cell, and a disturbance within the window itself, still cost a further window.
