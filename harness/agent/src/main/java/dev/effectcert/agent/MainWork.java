@@ -52,6 +52,7 @@ final class MainWork implements TaskWork {
                 proxy,
                 faultLog,
                 hooks,
+                agent.capacity(),
                 components -> openLoadService(components, agent, outageTimeout));
         tunnels.register(proxy);
         usage = agent.capacity().addMainTask();

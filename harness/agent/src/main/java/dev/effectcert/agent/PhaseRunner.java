@@ -8,6 +8,7 @@ import dev.effectcert.evidence.event.RunEvent.PhaseAbandoned;
 import dev.effectcert.evidence.event.RunEvent.PhaseStarted;
 import dev.effectcert.evidence.event.RunEvent.RemainingWorkSkipped;
 import dev.effectcert.evidence.event.RunEvent.ServiceLatencyMonitored;
+import dev.effectcert.experiment.cell.CellCapacity;
 import dev.effectcert.experiment.fault.Breakpoints;
 import dev.effectcert.experiment.fault.FaultInjector;
 import dev.effectcert.experiment.fault.FaultLog;
@@ -37,6 +38,7 @@ final class PhaseRunner {
     private final Deployment deployment;
     private final LinkProxy proxy;
     private final FaultLog faultLog;
+    private final CellCapacity capacity;
     private final ProgressMonitor progress;
     private final WorkflowDriver workflows;
     private final Races races;
@@ -50,11 +52,13 @@ final class PhaseRunner {
             LinkProxy proxy,
             FaultLog faultLog,
             RunHooks hooks,
+            CellCapacity capacity,
             Function<RunComponents, LoadService> loadServiceFactory) {
         this.context = context;
         this.deployment = deployment;
         this.proxy = proxy;
         this.faultLog = faultLog;
+        this.capacity = capacity;
         Recorder recorder = context.gateway().getRecorder();
         progress = new ProgressMonitor(
                 recorder::getTimeNs,
@@ -85,7 +89,7 @@ final class PhaseRunner {
             }
             case HOSTS -> {
                 recordMonitoring(context);
-                deployment.startHosts(proxy, context.listOwnHosts());
+                deployment.startHosts(proxy, context.listOwnHosts(), capacity.computeMaxHostStartCount());
             }
             case CONTROLS -> runControls();
             case RACES -> runUnlessAbandoned(phase, this::runIdleRaces);

@@ -21,6 +21,8 @@ public final class CellCapacity {
     private static final int MIN_SCENARIO_CELLS = 6;
     // A starting cell keeps about one core busy for each of its processes.
     private static final int CORES_PER_STARTING_CELL = 4;
+    private static final int MIN_HOST_START_COUNT = 8;
+    private static final int MIN_SHARED_HOST_START_COUNT = 2;
     // Its usage cannot be measured yet, so it is charged that of a heavy engine.
     private static final long BYTES_PER_STARTING_CELL = 512 << 20;
     // An agent aborts its runs below 256 MiB, and logs keep growing.
@@ -175,6 +177,17 @@ public final class CellCapacity {
         MainTask task = new MainTask();
         mainTasks.add(task);
         return task;
+    }
+
+    /** Returns how many hosts a main task that was added may start at once. */
+    public synchronized int computeMaxHostStartCount() {
+        int coreCount = machine.getCoreCount();
+        // Each start keeps a core busy, and the work that runs already cannot pause for it.
+        if (countBusyCells() > 0 || mainTasks.size() > 1) {
+            return Math.max(MIN_SHARED_HOST_START_COUNT, coreCount / 2);
+        }
+        // Starting more hosts at once finishes no sooner, and uses up each one's startTimeout.
+        return Math.max(MIN_HOST_START_COUNT, 2 * coreCount);
     }
 
     /** Notes that a host of any run, in a cell or not, has come near a stall for lack of a processor. Does not block. */

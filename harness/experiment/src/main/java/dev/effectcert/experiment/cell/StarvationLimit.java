@@ -40,11 +40,14 @@ final class StarvationLimit {
     /** Returns at least 1, so that every run progresses. While hosts starve it stays below {@code busyCount}, so no job starts. */
     long updateLimit(int busyCount, double slowdown) {
         long nowNs = clock.getAsLong();
-        if (hasNewStarvation.getAndSet(false)) {
+        boolean isContended = slowdown >= MAX_UNCONTENDED_SLOWDOWN;
+        // An engine can starve its own threads, as by pinning them. Fewer cells would not help it, and would slow every
+        // other run.
+        if (hasNewStarvation.getAndSet(false) && isContended) {
             limit = Math.max(1, Math.min(limit, DECREASE_FACTOR * busyCount));
             growthStartNs = nowNs + GROWTH_DELAY_NS;
         } else if (nowNs - growthStartNs > 0) {
-            long periodNs = slowdown < MAX_UNCONTENDED_SLOWDOWN ? UNCONTENDED_GROWTH_PERIOD_NS : GROWTH_PERIOD_NS;
+            long periodNs = isContended ? GROWTH_PERIOD_NS : UNCONTENDED_GROWTH_PERIOD_NS;
             limit += (double) coreCount * (nowNs - growthStartNs) / periodNs;
             growthStartNs = nowNs;
         }

@@ -102,7 +102,8 @@ final class StallDetector {
         if (measurement == null) {
             return null;
         }
-        long waitNs = measurement.waitMeter().getAsLong();
+        // The kernel accounts a wait when it ends, so it may have begun before this silence.
+        long waitNs = Math.min(measurement.waitMeter().getAsLong(), recorder.getTimeNs() - intervalStartNs);
         double minWaitNs = Math.max(
                 MIN_STARVED_SHARE * (recorder.getTimeNs() - measurement.startNs()),
                 MIN_STARVED_SHARE_OF_THRESHOLD * thresholdNs);

@@ -36,10 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This agent's hosts and services of the main deployment or of one cell, and the routes of their links. Thread-safe. */
 public final class Deployment implements LinkRoutes, AutoCloseable {
-    // Starting more hosts at once finishes no sooner, and uses up each one's startTimeout.
-    private static final int MAX_CONCURRENT_STARTS =
-            Math.max(8, 2 * Runtime.getRuntime().availableProcessors());
-
     private final DeploymentContext context;
     private final LinkRoutes remoteRoutes;
     private final EngineLauncher launcher;
@@ -75,9 +71,14 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
         previousBuild = build;
     }
 
+    /** Starts all of a few hosts at once. */
     public void startHosts(LinkProxy proxy, List<Integer> indexes) {
+        startHosts(proxy, indexes, indexes.size());
+    }
+
+    public void startHosts(LinkProxy proxy, List<Integer> indexes, int maxConcurrentStarts) {
         observeMembers(proxy);
-        Semaphore starts = new Semaphore(MAX_CONCURRENT_STARTS);
+        Semaphore starts = new Semaphore(maxConcurrentStarts);
         context.tasks().runInParallel(indexes, index -> {
             Host host = createHost(proxy, index);
             hosts.put(index, host);
@@ -89,7 +90,7 @@ public final class Deployment implements LinkRoutes, AutoCloseable {
                     context.manifest()
                             .host()
                             .startTimeout()
-                            .multipliedBy(MAX_CONCURRENT_STARTS)
+                            .multipliedBy(maxConcurrentStarts)
                             .dividedBy(2L * indexes.size()));
             starts.release();
             Waits.awaitResult(start);

@@ -87,6 +87,7 @@ class CellCapacityTest {
         capacity.addMainTask().setAwaitingScenarios(true);
         List<CellCapacity.CellTask> cells =
                 Stream.generate(capacity::addCellTask).limit(12).toList();
+        setLastingSlowdown(2);
 
         for (int busyCount = cells.size(); busyCount > 1; busyCount--) {
             capacity.noteStarvation();
@@ -102,17 +103,38 @@ class CellCapacityTest {
     @ParameterizedTest
     @CsvSource({"2, 16", "1.2, 24"})
     void shouldRecoverFromStarvationSlowlyOnlyWhileThreadsStillWait(double slowdown, int expectedSlotCount) {
-        machine.slowdown = slowdown;
         addCells(20, State.WORKING);
-        IntStream.range(0, 30).forEach(_ -> capacity.measureOffer());
+        setLastingSlowdown(2);
         capacity.noteStarvation();
         assertThat(capacity.measureOffer().slotCount()).isEqualTo(15);
         nowSeconds = 2;
         assertThat(capacity.measureOffer().slotCount()).isEqualTo(15);
 
+        setLastingSlowdown(slowdown);
         nowSeconds = 4;
 
         assertThat(capacity.measureOffer().slotCount()).isEqualTo(expectedSlotCount);
+    }
+
+    @Test
+    void shouldIgnoreAHostThatStarvesOnAnUncontendedMachine() {
+        addCells(20, State.WORKING);
+
+        capacity.noteStarvation();
+
+        assertThat(capacity.measureOffer().slotCount()).isEqualTo(24);
+    }
+
+    @Test
+    void shouldStartMainHostsOnOnlyHalfOfTheCoresBesideOtherWork() {
+        addCells(3, State.IDLE);
+        assertThat(capacity.computeMaxHostStartCount()).isEqualTo(32);
+
+        try (CellCapacity.MainTask _ = capacity.addMainTask()) {
+            assertThat(capacity.computeMaxHostStartCount()).isEqualTo(8);
+        }
+        addCells(1, State.WORKING);
+        assertThat(capacity.computeMaxHostStartCount()).isEqualTo(8);
     }
 
     @Test
@@ -278,6 +300,11 @@ class CellCapacityTest {
         machine.descriptorUsage = descriptorUsage;
         capacity.measureOffer();
         return cells.stream().filter(CellCapacity.CellTask::retireIfSurplus).toList();
+    }
+
+    private void setLastingSlowdown(double slowdown) {
+        machine.slowdown = slowdown;
+        IntStream.range(0, 30).forEach(_ -> capacity.measureOffer());
     }
 
     private void addCells(int count, State state) {
