@@ -15,8 +15,10 @@ import java.util.function.Supplier;
  * ignores interrupts, so it has a thread of its own, which its caller can leave behind. Thread-safe.
  */
 public final class SharedJudge {
+    private static final int MIB = 1 << 20;
+
     public static final SharedJudge INSTANCE =
-            new SharedJudge((int) (Runtime.getRuntime().maxMemory() / 3 >> 20), Duration.ofMinutes(2));
+            new SharedJudge((int) (Runtime.getRuntime().maxMemory() / 3 / MIB), Duration.ofMinutes(2));
 
     /** The reservation of a judgment that must run alone. */
     static final int WHOLE_BUDGET_MIB = Integer.MAX_VALUE;
@@ -42,8 +44,8 @@ public final class SharedJudge {
     static int estimateHeapMib(RunDescription run) {
         long stepCount = run.hasMainDeployment() ? run.profile().steps() : 0;
         return Math.toIntExact(BASE_MIB
-                + Math.min(MAX_BATCHES_MIB, stepCount * BATCH_BYTES_PER_STEP >> 20)
-                + (stepCount * TABLE_BYTES_PER_STEP >> 20));
+                + Math.min(MAX_BATCHES_MIB, stepCount * BATCH_BYTES_PER_STEP / MIB)
+                + stepCount * TABLE_BYTES_PER_STEP / MIB);
     }
 
     /** Waits for the other judgments, and keeps the next one waiting until the result is completed. */
