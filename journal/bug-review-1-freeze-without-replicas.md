@@ -6,8 +6,10 @@
 
 **Cause.** `ConnectionModel` assumed that other members replace a held one, and counted the members of all services together.
 
-**Fix.** A hold of a member ends a session by itself only if some service has `replicas`, or if a pushing server has another service, in which it can lose its leadership. Otherwise the declared `sessionTimeout` applies, as it does to a host.
+**Fix.** A hold of a member ends a session by itself only if some service has `replicas`, or if a pushing server has another service, in which it can lose its leadership. It also does if another service first saw the workflow during the hold, which a standby does and a cache does not (`StandbyFailover`). Otherwise it leaves a doubt until the declared `sessionTimeout`.
 
-**Tests.** `ConnectionOwnershipTest.shouldLetAFreezeOfTheAgentEndASessionOnlyAmongReplicas`, `MemberFaultTest.shouldLetThePauseOfAMemberEndASessionOnlyAmongReplicas`. There is no variant.
+The first version had neither the standby nor the doubt. The reader then showed that it failed a correct engine whose standby is a service of its own, with a long `sessionTimeout`.
 
-**Cost.** A standby that is declared as a service of its own, and that takes over sessions, now needs `sessionTimeout`. The finding says so.
+**Tests.** `ConnectionOwnershipTest.shouldLetAFreezeOfTheAgentEndASessionOnlyAmongReplicas`, and in `MemberFaultTest` `shouldLetThePauseOfAMemberEndASessionOnlyAmongReplicas` and `shouldLetAStandbyThatIsAServiceOfItsOwnEndASession`. There is no variant.
+
+**Cost.** A failover to such a standby during a freeze of the agent is now `runner_blocked`.

@@ -345,6 +345,33 @@ class MemberFaultTest {
         repeatStep().assertRepeat(expected);
     }
 
+    /** The second service is a standby if it first sees the workflow in the hold. The hold ends before {@code sessionTimeout}. */
+    @ParameterizedTest
+    @CsvSource({
+        "PAUSE, 2900, EXPLAINED_REPEAT",
+        "PARTITION, 2900, EXPLAINED_REPEAT",
+        "PAUSE, 2, UNDETERMINED_REPEAT",
+        "PAUSE, 20000, UNDETERMINED_REPEAT"
+    })
+    void shouldLetAStandbyThatIsAServiceOfItsOwnEndASession(Fault.Kind kind, long firstServiceMs, Reason expected) {
+        ObjectNode fields =
+                Json.MAPPER.valueToTree(Runs.createManifest(Guarantee.EFFECTIVELY_ONCE, Runs.TAKEOVER_TIMEOUT));
+        fields.withArray("services")
+                .add(fields.withObject("/services/0").deepCopy().put("name", "standby"));
+        fields.put("ownership", "connection").withObject("timings").put("sessionTimeout", "PT10S");
+        script = History.createWithMemberFaults(Json.MAPPER.convertValue(fields, Manifest.class))
+                .scriptLoadStep(3);
+        injectFault(kind, PRIMARY);
+        serveWorkflow(NodeId.ofHost(A.host()), PRIMARY);
+        serveWorkflow(NodeId.ofHost(B.host()), NodeId.ofMember("standby", 0), firstServiceMs);
+
+        script.holdAtGate(A, "first", 5, 3500)
+                .sendEffect(A, "first", 3510)
+                .holdAtGate(B, "second", 3000, 3000)
+                .sendEffect(B, "second", 3001)
+                .assertRepeat(expected);
+    }
+
     @Test
     void shouldLeaveDoubtAfterThePauseOfAMemberIfTheCallsShowNoId() {
         pushStep("connection", 2500);

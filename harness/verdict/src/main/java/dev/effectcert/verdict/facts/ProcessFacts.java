@@ -55,7 +55,7 @@ public final class ProcessFacts {
         return serviceOutages.stream().filter(outage -> outage.kind().getCategory() == Fact.Category.OUTAGE);
     }
 
-    Stream<Fact> streamMemberFaults() {
+    public Stream<Fact> streamMemberFaults() {
         return serviceOutages.stream().filter(fact -> fact.kind().hitsMembers());
     }
 

@@ -38,6 +38,9 @@ public final class ServingMembers {
     /** The services of which any member has served a workflow. */
     private final Set<String> servingServices = ConcurrentHashMap.newKeySet();
 
+    /** {@code member} served a workflow for {@code host} at {@code timeNs} on that host's clock, or for another service if {@code host} is negative. */
+    public record Contact(NodeId member, int host, long timeNs) {}
+
     public ServingMembers(Plan plan) {
         members = NodeId.listMembers(plan.getManifest());
         unreplicatedServices = plan.getManifest().services().stream()
@@ -61,6 +64,17 @@ public final class ServingMembers {
     /** Returns whether {@code member} had served {@code workflow} for {@code host} by {@code timeNs}, on that host's clock. */
     public boolean hasServedHost(NodeId member, PlannedWorkflow workflow, int host, long timeNs) {
         return findFirstTimeNs(workflow, host, member) < Math.min(timeNs, TimeRange.INFINITY_NS);
+    }
+
+    /** Lists the records of {@code workflow} on connections that the members' clients opened. */
+    public List<Contact> listContacts(PlannedWorkflow workflow) {
+        LongArrayList links = linksByWorkflow.getOrDefault(workflow.index(), new LongArrayList());
+        return IntStream.iterate(0, index -> index < links.size(), index -> index + 2)
+                .mapToObj(index -> new Contact(
+                        members.get((int) links.getLong(index)),
+                        (int) (links.getLong(index) >> Integer.SIZE),
+                        links.getLong(index + 1)))
+                .toList();
     }
 
     public boolean hasAnyServedHost(PlannedWorkflow workflow, int host) {

@@ -13,6 +13,14 @@ import java.util.stream.Stream;
 
 /** Looks for the losses that permit the repeats or the abandonment of {@code step}, under {@code premises}. */
 public record LossSearch(RunHistory history, StepRecords step, Premises premises) {
+    public LossSearch {
+        if (premises.model() instanceof ConnectionModel sessions
+                && !sessions.membersEndSessions()
+                && StandbyFailover.hasMovedWorkflow(history, step.getStep())) {
+            premises = premises.withStandby(sessions);
+        }
+    }
+
     /** Matches each repeat to a distinct loss. */
     public Matcher.Result<Match> matchRepeats(EngineTraits traits) {
         List<Supplier<List<Ownership>>> suppliers = new ExecutorFinder(history, step, premises).listExecutions(traits);

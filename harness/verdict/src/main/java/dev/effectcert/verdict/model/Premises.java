@@ -57,7 +57,12 @@ public record Premises(
                 certainty,
                 timeouts,
                 manifest.hasConnectionOwnership()
-                        ? new ConnectionModel(sessionNs, timeouts.takeoverNs(), canMembersEndSessions(manifest))
+                        ? new ConnectionModel(
+                                sessionNs,
+                                timeouts.takeoverNs(),
+                                certainty == Certainty.PROVEN
+                                        ? canMembersEndSessions(manifest)
+                                        : manifest.hasSeveralMembers())
                         : new LeaseModel(timeouts.takeoverNs()),
                 Boolean.TRUE.equals(manifest.claimsAhead()) || assumedSettings.contains(Setting.CLAIMS_AHEAD),
                 assumedSettings.contains(Setting.CLOCK_SKEW_TOLERANCE),
@@ -68,6 +73,17 @@ public record Premises(
     private static boolean canMembersEndSessions(Manifest manifest) {
         return manifest.services().stream().anyMatch(service -> service.countMembers() > 1)
                 || (manifest.hasServerAssignment() && manifest.hasSeveralMembers());
+    }
+
+    /** Returns these premises for a workflow that moved to a standby, which the manifest declares as a service of its own. */
+    Premises withStandby(ConnectionModel sessions) {
+        return new Premises(
+                certainty,
+                timeouts,
+                new ConnectionModel(sessions.sessionNs(), sessions.holdNs(), true),
+                claimsAhead,
+                dependsOnClocks,
+                hasServerAssignment);
     }
 
     public Premises withoutClaimsAhead() {
