@@ -15,6 +15,7 @@ A first version did not wait for that, and so could take an engine that polls ra
 | | Each experiment | Harness time | Outcome |
 |---|---|---|---|
 | c7bf4387 | 204 s | 307 s | `pass`, 770 explained repeats |
-| With the fix | 23 s | 128 s | `pass`, 53 explained repeats |
+| With the first version | 23 s | 128 s | `pass`, 53 explained repeats |
+| With the fix, and the later order of jobs | 35 s | 87 s | `pass`, 99 explained repeats |
 
 **Cost.** None.

@@ -16,5 +16,6 @@ Whether a trace has that point is chance. Two further runs with the same seed ha
 **Fix.** A required restaging that has not landed in three attempts moves at once to a cell of its own, whose hosts are new and may restart. See [reruns-in-the-queue.md](reruns-in-the-queue.md).
 
 **Tests.** `JobRunnerTest.shouldPassARestagingToADedicatedCellAfterThreeMisses`, and with real processes `StaleConnectionsTest.shouldRestageAFaultOnADedicatedCellIfOnlyNewHostsSendItsMessage`.
+On c7bf4387 that run stood in the stage `quiet`, with every experiment counted as done, until the test timed out.
 
 **Cost.** One cell for each such fault.
