@@ -56,10 +56,7 @@ final class MainWork implements TaskWork {
                 components -> openLoadService(components, agent, outageTimeout));
         tunnels.register(proxy);
         usage = agent.capacity().addMainTask();
-        // Hosts whose services are on another machine wait for those, and leave processors idle at their full rate.
-        if (context.share().runsServices()) {
-            usage.setLoad(context.listOwnHosts().size(), runner::isStartingWorkflows);
-        }
+        usage.setLoad(context.listOwnHosts().size(), context.share().runsServices(), runner::isStartingWorkflows);
     }
 
     @Override

@@ -14,7 +14,7 @@ final class MachineLoad {
     /** The cells that have reported their last item and can take another. */
     final List<TaskRecord> idleCells = new ArrayList<>();
 
-    /** The runs whose load runs here, or is about to. */
+    /** The runs whose load runs here or is about to, and those whose hosts here have a full-size load still to come. */
     final List<ScheduledRun> loadingRuns = new ArrayList<>();
 
     /** Whether it has the services of a full-size load that has not ended. A cell would idle through all of that load, and slow it. */

@@ -40,8 +40,8 @@ public record ScheduledRun(
         /** During the load, its machines begin a cell item of this run only if they have room for both. */
         PAUSES_OWN_CELLS,
         /**
-         * During the load, the machine of its services begins no item of any run, and the others do only if they have room for both. The
-         * load does not wait for running items, since the longest takes minutes.
+         * During the load, the machine of its services begins no item of any run. Until it has ended, the others do only if they have
+         * room for both. The load does not wait for running items, since the longest takes minutes.
          */
         EXCLUSIVE
     }

@@ -120,14 +120,15 @@ final class TaskScheduler {
         }
         // A predecessor may have started the load.
         boolean isLoading = task.hasRunningItem() && phaseCount.orElse(TaskDriver.LOAD_INDEX) >= TaskDriver.LOAD_INDEX;
+        boolean hasFullSizeWork = task.hasRunningItem() && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
         for (int index = 0; index < task.members().size(); index++) {
             MachineLoad load = loads.get(task.members().get(index));
             if (load != null) {
-                load.isSparedFromCells |=
-                        index == 0 && task.hasRunningItem() && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
-                if (isLoading) {
+                load.isSparedFromCells |= hasFullSizeWork && index == 0;
+                load.hasServicesUnderLoad |= hasFullSizeWork && index == 0 && isLoading;
+                // Cells that filled the machine before the load would then idle through all of it.
+                if (isLoading || (hasFullSizeWork && index > 0)) {
                     load.loadingRuns.add(run);
-                    load.hasServicesUnderLoad |= index == 0 && run.loadPolicy() == ScheduledRun.LoadPolicy.EXCLUSIVE;
                 }
             }
         }

@@ -110,7 +110,7 @@ class MainLayoutTest {
     }
 
     @Test
-    void shouldStartNoCellOnTheMachineOfTheServices() {
+    void shouldStartNoCellBesideTheServicesAndOnlyThoseThatFitBesideTheLoadOnTheHostsMachines() {
         addRun("run", ScheduledRun.LoadPolicy.EXCLUSIVE, true);
         TaskRecord main = scheduleTasks(8, 56).getFirst();
         ScheduledRun run = table.getRun(main.id());
@@ -121,7 +121,7 @@ class MainLayoutTest {
 
         assertThat(scheduleTasks(8, 56))
                 .filteredOn(task -> !task.hasMainWork())
-                .hasSize(7 * 4)
+                .hasSize(3 * 4 + 4 * 1)
                 .noneMatch(cell -> cell.members().contains(main.members().getFirst()));
     }
 
@@ -138,7 +138,7 @@ class MainLayoutTest {
     }
 
     private List<TaskRecord> scheduleTasks(int machineCount, int maxHostCount) {
-        AgentCapacity capacity = new AgentCapacity(4, 4, maxHostCount, 2);
+        AgentCapacity capacity = new AgentCapacity(4, 4, maxHostCount, 2, /* slotCountBesideLoad= */ 1);
         List<AgentTable.Machine> machines = IntStream.range(0, machineCount)
                 .mapToObj(index ->
                         new AgentTable.Machine(new TaskMember("agent-" + index, 1), capacity, true, Set.of(), Map.of()))

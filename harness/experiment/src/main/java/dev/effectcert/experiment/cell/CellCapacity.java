@@ -37,6 +37,8 @@ public final class CellCapacity {
     // Below this, the processors have room for the bursts of further starts, even beside a load, which cannot run
     // again.
     private static final double SPARE_LOAD_LIMIT = 0.5;
+    // A load whose services are on another machine is bounded there, and a delay here slows only this member's share.
+    private static final double SPARE_LOAD_LIMIT_WITH_REMOTE_SERVICES = 0.7;
     private static final double IDLE_SHARE_CORE_COUNT = 4;
     private static final double LOAD_SMOOTHING_FACTOR = 0.125;
     // A pause of the agent during one probe must not hold back the cells for long.
@@ -130,15 +132,21 @@ public final class CellCapacity {
     /** A main deployment, until its work has ended. */
     public final class MainTask implements AutoCloseable {
         private volatile boolean isAwaitingScenarios;
+        private volatile boolean hasRemoteServices;
         private volatile BooleanSupplier needsAllProcessors = () -> false;
 
         public void setAwaitingScenarios(boolean isAwaiting) {
             isAwaitingScenarios = isAwaiting;
         }
 
-        /** A load with more hosts than cores leaves them idle only while it has slowed down. Cells would then keep it slow. */
-        public void setLoad(int hostCount, BooleanSupplier isStartingWorkflows) {
-            needsAllProcessors = () -> hostCount > machine.getCoreCount() && isStartingWorkflows.getAsBoolean();
+        /**
+         * Beside its services, a load with more hosts than cores leaves them idle only while it has slowed down. Cells would then keep it
+         * slow.
+         */
+        public void setLoad(int hostCount, boolean runsServices, BooleanSupplier isStartingWorkflows) {
+            hasRemoteServices = !runsServices;
+            needsAllProcessors =
+                    () -> runsServices && hostCount > machine.getCoreCount() && isStartingWorkflows.getAsBoolean();
         }
 
         @Override
@@ -222,15 +230,18 @@ public final class CellCapacity {
                 maxCellCount);
         // No minimum holds against this limit.
         int slotCount = Math.clamp(starvationLimit.updateLimit(busyCount, meanSlowdown), 1, Math.max(1, busyLimit));
-        double spareShare = SPARE_LOAD_LIMIT - Math.max(load, meanLoad);
+        double peakLoad = Math.max(load, meanLoad);
         return new Offer(
                 slotCount,
-                cells.size() + countAdmittedStarts(busyCount, spareShare > 0),
-                Math.min(slotCount, countSlotsBesideLoad(spareShare)));
+                cells.size() + countAdmittedStarts(busyCount, peakLoad < SPARE_LOAD_LIMIT),
+                Math.min(slotCount, countSlotsBesideLoad(peakLoad)));
     }
 
     /** A job can begin with the start of several hosts, so each further one is charged like a starting cell. */
-    private int countSlotsBesideLoad(double spareShare) {
+    private int countSlotsBesideLoad(double load) {
+        boolean hasOnlyRemoteServices =
+                !mainTasks.isEmpty() && mainTasks.stream().allMatch(task -> task.hasRemoteServices);
+        double spareShare = (hasOnlyRemoteServices ? SPARE_LOAD_LIMIT_WITH_REMOTE_SERVICES : SPARE_LOAD_LIMIT) - load;
         return spareShare <= 0 || mainTasks.stream().anyMatch(task -> task.needsAllProcessors.getAsBoolean())
                 ? 0
                 : countCells(State.WORKING)

@@ -211,12 +211,25 @@ class CellCapacityTest {
     @Test
     void shouldOfferNoSlotBesideALargeLoadUntilItsLastWorkflowHasStarted() {
         machine.processorLoad = 0;
-        mainTask.setLoad(16, () -> true);
+        mainTask.setLoad(16, /* runsServices= */ true, () -> true);
         assertThat(capacity.measureOffer().slotCountBesideLoad()).isEqualTo(2);
-        mainTask.setLoad(17, () -> true);
+        mainTask.setLoad(17, /* runsServices= */ true, () -> true);
         assertThat(capacity.measureOffer().slotCountBesideLoad()).isZero();
-        mainTask.setLoad(17, () -> false);
+        mainTask.setLoad(17, /* runsServices= */ true, () -> false);
         assertThat(capacity.measureOffer().slotCountBesideLoad()).isEqualTo(2);
+    }
+
+    @Test
+    void shouldOfferSlotsBesideTheHostsOfALoadWithRemoteServicesUpToAHigherLoad() {
+        mainTask.setLoad(50, /* runsServices= */ false, () -> true);
+        machine.processorLoad = 0.6;
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isPositive();
+        machine.processorLoad = 0.7;
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isZero();
+
+        machine.processorLoad = 0.6;
+        capacity.addMainTask().setLoad(1, /* runsServices= */ true, () -> true);
+        assertThat(capacity.measureOffer().slotCountBesideLoad()).isZero();
     }
 
     @Test

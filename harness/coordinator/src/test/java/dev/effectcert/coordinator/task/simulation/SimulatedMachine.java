@@ -42,7 +42,7 @@ final class SimulatedMachine implements Machine {
             } else if (deployment.isWorking()) {
                 mainTasks
                         .computeIfAbsent(deployment, _ -> capacity.addMainTask())
-                        .setLoad(deployment.hasServices() ? deployment.countHosts() : 0, deployment::isLoading);
+                        .setLoad(deployment.countHosts(), deployment.hasServices(), deployment::isLoading);
             }
         }
         for (SimulatedDeployment cell : List.copyOf(cells.keySet())) {
