@@ -17,7 +17,7 @@ public final class Heartbeats implements AutoCloseable {
     private final PeriodicTask task;
 
     Heartbeats(StoreClient store) {
-        task = new PeriodicTask(INTERVAL, MAX_IN_FLIGHT, () -> {
+        task = new PeriodicTask(INTERVAL, MAX_IN_FLIGHT, () -> !claims.isEmpty(), () -> {
             if (!claims.isEmpty()) {
                 store.renewLeases(List.copyOf(claims.values()));
             }
@@ -27,6 +27,7 @@ public final class Heartbeats implements AutoCloseable {
     /** Renews {@code claim} until the calling executor ends. */
     public void startRenewal(Claim claim) {
         claims.put(Thread.currentThread(), claim);
+        task.signalWork();
     }
 
     public void stopRenewal() {
