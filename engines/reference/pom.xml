@@ -63,6 +63,7 @@
                 <argument>${java.home}/bin/java</argument>
                 <argument>${project.build.directory}/${project.build.finalName}.jar</argument>
                 <argument>target/reference.jar</argument>
+                <argument>dev.effectcert.reference.AotTraining</argument>
               </arguments>
               <outputFile>${project.build.directory}/training.log</outputFile>
             </configuration>

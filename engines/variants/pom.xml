@@ -56,6 +56,7 @@
                 <argument>${java.home}/bin/java</argument>
                 <argument>${project.build.directory}/${project.build.finalName}.jar</argument>
                 <argument>target/variants.jar</argument>
+                <argument>dev.effectcert.variants.VariantTraining</argument>
               </arguments>
               <outputFile>${project.build.directory}/training.log</outputFile>
             </configuration>

@@ -40,10 +40,19 @@ public final class AotTraining {
             {"workflowId": "raced", "awaitsDispatch": true, "steps": [
               {"stepToken": "only", "payload": "", "dependsOn": [], "gated": false}]}""";
 
+    /** Starts the host that is trained. */
+    public interface HostStarter {
+        HostServer startHost(HostEnvironment environment) throws IOException;
+    }
+
     private AotTraining() {}
 
     /** The only argument is the store's data directory, which must not hold the workflows of an earlier training. */
     public static void main(String[] arguments) throws IOException, RocksDBException {
+        runTraining(arguments[0], ReferenceHost::startHost);
+    }
+
+    public static void runTraining(String directory, HostStarter starter) throws IOException, RocksDBException {
         HttpServer gateway =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
                     exchange.getRequestBody().readAllBytes();
@@ -55,7 +64,10 @@ public final class AotTraining {
         gateway.start();
         Map<String, String> variables = new HashMap<>(System.getenv());
         variables.put(EnvironmentVariables.PORT, "0");
-        variables.put(EnvironmentVariables.DATA_DIRECTORY, arguments[0]);
+        variables.put(EnvironmentVariables.DATA_DIRECTORY, directory);
+        variables.put(EnvironmentVariables.LOG_DIRECTORY, directory);
+        variables.put(EnvironmentVariables.HOST_ID, "0");
+        variables.put(EnvironmentVariables.INCARNATION, "1");
         variables.put(
                 EnvironmentVariables.GATEWAY_URL,
                 "http://127.0.0.1:" + gateway.getAddress().getPort());
@@ -64,7 +76,7 @@ public final class AotTraining {
             String storePort = String.valueOf(store.getPort());
             variables.put(EnvironmentVariables.getServicePortName(HostContext.STORE_SERVICE), storePort);
             variables.put(EnvironmentVariables.getClaimPortName(HostContext.STORE_SERVICE), storePort);
-            try (HostServer host = ReferenceHost.startHost(new HostEnvironment(variables))) {
+            try (HostServer host = starter.startHost(new HostEnvironment(variables))) {
                 runWorkflows(host.getAddress());
             }
         } finally {

@@ -1,7 +1,6 @@
 package dev.effectcert.variants;
 
 import dev.effectcert.protocol.Effect;
-import dev.effectcert.protocol.Json;
 import dev.effectcert.protocol.Step;
 import dev.effectcert.reference.host.HostContext;
 import dev.effectcert.sdk.GatewayClient;
@@ -10,7 +9,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +69,7 @@ final class GroundTruthGateway extends GatewayClient {
 
     synchronized void appendEntry(Record entry) {
         try {
-            log.write((Json.MAPPER.writeValueAsString(entry) + "\n").getBytes(StandardCharsets.UTF_8));
+            log.write(JsonLines.encodeLine(entry));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

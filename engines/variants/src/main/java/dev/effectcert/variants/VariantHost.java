@@ -153,7 +153,10 @@ public final class VariantHost {
     private VariantHost() {}
 
     public static void main(String[] partNames) throws IOException {
-        HostEnvironment environment = FailoverRelay.relayEnvironment();
+        startHost(FailoverRelay.relayEnvironment(), partNames);
+    }
+
+    static HostServer startHost(HostEnvironment environment, String... partNames) throws IOException {
         GroundTruthGateway gateway = new GroundTruthGateway(environment);
         HostContext context = HostContext.open(environment, gateway);
         List<Object> parts = Stream.of(partNames)
@@ -175,7 +178,7 @@ public final class VariantHost {
         EngineHost extended = findPart(parts, HostExtension.class)
                 .map(extension -> extension.extendHost(host))
                 .orElse(host);
-        HostServer.start(environment, Noise.addHealthDelay(new GroundTruthHost(extended, gateway::appendEntry)));
+        return HostServer.start(environment, Noise.addHealthDelay(new GroundTruthHost(extended, gateway::appendEntry)));
     }
 
     static Function<HostContext, Object> getFactory(String partName) {
