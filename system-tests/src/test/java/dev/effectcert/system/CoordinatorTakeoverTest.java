@@ -205,9 +205,13 @@ class CoordinatorTakeoverTest {
             cancelled.cancelRun();
             assertThatThrownBy(cancelled::executeRun).hasMessage("crash in judging");
 
-            RunResult result = lab.takeOverRun(run, output, createJudgeListener(_ -> {
-                        throw heapLimit;
-                    }))
+            AtomicInteger reportCount = new AtomicInteger();
+            RunResult result = lab.takeOverRun(run, output, progress -> {
+                        // The first report precedes the export. The heap is too small for every attempt of the judge.
+                        if (progress.stage().equals("judging") && reportCount.incrementAndGet() >= 2) {
+                            throw heapLimit;
+                        }
+                    })
                     .executeRun();
 
             assertThat(result.isPublished()).isTrue();
