@@ -47,10 +47,13 @@ These make the benchmark cheaper, and no other engine. Timings and messages are 
 | | A store's restart | 348 | 181 |
 | | A host's start and first 9 steps | 265 | 214 |
 | A host without claims sets no heartbeat timer | A host's first 40 s in a cell | 555 | 512 |
-| Platform threads poll the sockets; no generated classes for reflection; twice the compilation thresholds in hosts | The same | 512 | 481 |
+| Platform threads poll the sockets, and reflection generates no classes | The same, with the polling alone | 512 | 496 |
 | | A store's first 40 s | 689 | 613 |
+| The variants train their own host, which links the lambdas of over 100 parts. Their ground-truth log uses no data binding | A variant host's start and first 9 steps; two alternating runs | 494, 548 | 278, 285 |
 
-Each is one run on a busy machine, and the last three rows ran side by side.
+The other rows are one run each, on a busy machine. Those of 40 s ran side by side.
+
+The first change alone made a variant's host dearer, at 677 and 761 ms, because its log still used the classes that had left the cache. I had measured only the reference engine.
 
 **The AOT cache is now part of the build.** It had been left out so that equal sources give equal digests, and so a lab started every JVM without it. The adapters already include theirs.
 The JVM runs the cached classes, so the digest now covers what runs. The module's own jar is copied before it gets the lab's modification time, because Maven detects changes by that time.
@@ -63,6 +66,8 @@ The JVM runs the cached classes, so the digest now covers what runs. The module'
 | Idle hosts are slow because they are interpreted | With `-Xint` a host's first 40 s cost 583 ms, against 587 |
 | A platform thread for each virtual thread in the reference engine | Hosts 604 ms against 587. The store fell by a quarter, but would need 800 threads in a load. Not adopted |
 | JVM options for DBOS's hosts: thresholds 5 and 20 times as high, native reflection, no verification, a larger young generation | 610 to 690 ms for the first 15 s, against 654. Its cache already has all but about 60 of 4,171 classes |
+| Twice the compilation thresholds in the reference hosts | Under 3% less in a cell, but about 4% more in a load. Removed again |
+| `SCHED_BATCH` for the engine, so that a wake-up preempts nothing | The engine used 108 and 107 processor seconds in a load of 300,000 steps, against 110 and 114. Not adopted: on a busy machine it would delay each message |
 | Fewer health checks, which are about a fifth of an idle cell | Not tried. Their interval is the margin of the stall threshold, and a false stall excuses a repeat |
 | Aligning the watermarks' timers | Not built. By calculation under 1% of an idle cell, and it would delay the watermarks |
 
