@@ -12,7 +12,7 @@ The runs had 196 host stalls that no fault caused, of up to 6.5 s.
 | A host is not scheduled for seconds, because of the autogroups' weights | Wrong. A thread waited at most 5.3 ms for a time slice at the median, and at most 249 ms in the mean of one sample |
 | The count of `SchedulingDelayed` shows the starvation | Wrong. A certification of the reference engine alone on 32 cores has 10,889 such records, with a median delay of 55%, and no unplanned stall |
 | Memory | Not here: tens of GiB were free. It was not measured on the lab |
-| **A long computation, stretched** | Most long stalls began within seconds of the host's readiness, in which its one carrier thread was runnable about 90% of the time. A cold JVM's first workflow computes for 0.5 to 0.6 s, since a build on a lab had no AOT cache. The peaks of the slowdown were 3 to 8 |
+| **A long computation, stretched** | Most long stalls began within seconds of the host's readiness, in which its one carrier thread was runnable about 90% of the time. Even with its AOT cache, which a build on a lab then lacked, such a host's first workflow computes for 0.25 s on that thread, and its compiler for 0.13 s in the same session. The peaks of the slowdown were 3 to 8 |
 
 So a silence is the engine's longest computation times the slowdown at that moment. The agent limited only the mean slowdown, to the same 2.5 for every engine, and the minimum of cells for each main task overrode even that.
 The judge then took every stall of a host for the engine's noise.
@@ -21,7 +21,7 @@ The judge then took every stall of a host for the engine's noise.
 
 | Option | Assessment |
 |---|---|
-| A lower limit on the slowdown, scaled by the shortest lease | The computation is unknown. A limit that suits a cold JVM would idle the machine for the same engine with its AOT cache |
+| A lower limit on the slowdown, scaled by the shortest lease | The computation is unknown. A limit that suits this variant would idle the machine for the plain reference engine, which has the same lease |
 | The kernel's pressure stall information | It covers the whole machine and not the affinity mask, is often disabled, and says nothing of one host |
 | Sampling every thread of every host | Tens of thousands of reads a second |
 | A lower weight for processes that start | The stalls follow the readiness. See also [agent-starvation.md](agent-starvation.md) |
@@ -36,6 +36,10 @@ The judge then took every stall of a host for the engine's noise.
   It fires below the stall threshold, which is at most half of the shortest timeout. The limit recovers ten times faster while threads hardly wait, or the starvation of a load's hosts would slow the experiments after that load.
 - **Whose noise.** `HostStalled.starvedNs` makes the stall a `HOST_STARVATION`, which every rule reads as before. Only the reason changes: `repeat-during-lab-noise`, `experiment-disturbed` or `harness-stalled`.
   A wait for a service in a cell is the lab's if it overlaps a slowdown of 3 or more.
+- **A main task's start.** It started two hosts for each core at once, also beside other runs' cells. There it now starts one for every two cores. This was not measured by itself.
+
+An independent test broke the first version. A host with a helper at nice 19 counted as starved, and so one team throttled every run of its agent. Time stolen from any processor also counted for a host that was paused.
+Threads of a lower priority are now left out, stolen time counts only on the processor of a runnable thread, and the limit falls only if the agent's own probe confirms a slowdown of 1.5.
 
 ## Result
 
@@ -49,11 +53,15 @@ Two runs on two agents that shared three cores, for about 170 s, without the AOT
 | Share of the time with a slowdown above 3 | 53% | 19% |
 | Attempts begun, and discarded | 94, 51 | 78, 40 |
 
-Without its cache this engine reaches the stall threshold of 0.5 s by its own computation, and on three cores the start of one cell saturates the machine. Three of the five long stalls were in a main deployment's controls, which no admission of cells can prevent.
+So the limit shortens the stalls, but does not end them here. This engine reaches the stall threshold of 0.5 s at a slowdown of 2, and on three cores the start of one cell gives that. Three of the five long stalls were in a main deployment, which no admission of cells can prevent.
+
+With the AOT cache, three runs on those two agents had 265 stalls in about 7 minutes, and 10 of them lasted 1.5 s or more. No repeat was undetermined. One run passed, and the other two were cancelled unfinished.
+**Wrong guess:** that the cache would remove the stalls.
 
 The certifications of the reference engine and of DBOS on 32 cores had no unplanned host stall before the change, so the limit should seldom apply there.
 
 **Tests.** `ProcessorWaitMeterTest`, `StallDetectorTest.shouldReportStarvationBeforeItCausesAStall`, `CellCapacityTest.shouldStartNoJobWhileHostsStarveWhateverTheMinimumOfItsMainTasks`,
 `LabStallTest.shouldChargeADoubtToTheLabIfItStarvedTheHostButExcuseNothing` and its neighbours, `ExperimentJudgeTest.shouldDiscardForHostStallOnlyBeforeTheFault`, and `NoiseInvariantsTest`.
 
-**Not covered.** A starved service of a main deployment leaves no such record, since only cells record the slowdown.
+**Not covered.** A starved service of a main deployment leaves no such record, since only cells record the slowdown. An engine that starves its own threads by pinning them still gets `runner_blocked` for its doubts.
+An agent that leads no session cannot raise its weight. A lab that was started so had thousands of `AgentStalled` records, and the trial that found this bug may have been started the same way.

@@ -26,5 +26,16 @@ An agent that has all its quiet no longer counts the wait for the task's other a
 `QuietTracker` deducts the union of the stalls. `WindowStalls` lets the judge extend the window backwards by those on record, and the whole extended window must be free of requests, faults and exits.
 `coverage.tasks.discardedTasks`, the report, the summary and the coordinator's log give each discarded task's cause.
 
+## Result
+
+A lab on one machine had a window and a drain deadline of 20 s. Nodes were paused for 3 s in every 8 s of the quiet stage, up to five times. Each row is one run.
+
+| Code | Paused | Engine | Outcome | Discarded tasks |
+|---|---|---|---|---|
+| Before | The agent, twice | Correct | `pass` | 7 of 18 |
+| After | The agent | Correct | `blocked` as `too-few-fault-hits`, since that trial's filter had left out the partitions | 0 of 7 |
+| After | Two witnesses | Correct | `pass` | 0 of 13 |
+| After | The agent | Repeats a step 27 s after its effect | `fail` | 0 of 13 |
+
 **Tests.** `ProlongedWindowTest`, `QuietTrackerTest`, `ClosingTest.shouldRequireAWholeWindowOutsideOfTheStalls`, `TaskMonitorTest`, `DrainTimerTest.shouldNotCountTheWaitForAnotherMember`,
 `TaskDriverTest.shouldTakeTheAccrualOfQuietForProgress`, `MainTaskTest.shouldSayWhyEachMainTaskWasRepeated` and `DiscardedTaskReportTest`.

@@ -11,10 +11,13 @@ import dev.effectcert.verdict.timeline.Recorded;
 import dev.effectcert.verdict.timeline.TimeRange;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Says whether the doubt about a step is the lab's. It runs once the losses are matched, so it can excuse nothing. */
 record LabNoiseSearch(RunHistory history, EngineTimeouts timeouts) {
+    private static final Set<Kind> SERVICE_WAITS = Set.of(Kind.SERVICE_DELAY, Kind.STATUS_DELAY, Kind.SLOW_CLAIM);
+
     Optional<Fact> findNoise(Chain chain) {
         List<Fact> causes = chain.losses().stream().map(Loss::cause).toList();
         Stream<Fact> stalls = chain.owners().stream()
@@ -47,7 +50,7 @@ record LabNoiseSearch(RunHistory history, EngineTimeouts timeouts) {
     /** So do overloaded processors for a service. The stall of a host has its own account of them. */
     private Stream<Fact> streamSchedulingDelays(Fact cause) {
         return history.log().listEvents(SchedulingDelayed.class).stream()
-                .filter(delay -> cause.kind() != Kind.HOST_STALL
+                .filter(delay -> SERVICE_WAITS.contains(cause.kind())
                         && delay.event().delayNs()
                                 >= Tolerances.OVERLOAD_DELAY_SHARE
                                         * delay.event().durationNs()
