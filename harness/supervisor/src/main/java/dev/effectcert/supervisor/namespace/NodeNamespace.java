@@ -35,7 +35,8 @@ public final class NodeNamespace implements AutoCloseable {
         this.broker = broker;
         this.descriptor = descriptor;
         network = new NamespaceNetwork(
-                new SpareSockets(new BrokerSockets(), NodeNamespace::scheduleTask), failureHandler);
+                new SpareSockets(new BrokerSockets(), NodeNamespace::scheduleTask, broker::getRecentDescriptorUsage),
+                failureHandler);
     }
 
     public Network getNetwork() {

@@ -2,10 +2,12 @@ package dev.effectcert.supervisor.namespace;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +19,20 @@ public final class NodeNamespaces implements AutoCloseable {
 
     private static final int MAX_HEAP_MIB = 16;
 
-    private final HelperProcess broker;
+    private static final long DESCRIPTOR_USAGE_MAX_AGE_NS =
+            Duration.ofSeconds(1).toNanos();
 
-    /** {@code entryCommand} executes the broker with the capabilities to create and configure network namespaces. */
-    public NodeNamespaces(List<String> entryCommand) throws IOException {
+    private final HelperProcess broker;
+    private final DoubleSupplier descriptorMeter;
+    private double descriptorUsage;
+    private long descriptorUsageTimeNs = System.nanoTime() - DESCRIPTOR_USAGE_MAX_AGE_NS;
+
+    /**
+     * @param entryCommand executes the broker with the capabilities to create and configure network namespaces
+     * @param descriptorMeter returns the share of its limit on descriptors that this process uses
+     */
+    public NodeNamespaces(List<String> entryCommand, DoubleSupplier descriptorMeter) throws IOException {
+        this.descriptorMeter = descriptorMeter;
         broker = new HelperProcess("the namespace broker", entryCommand, NamespaceBroker.class, MAX_HEAP_MIB);
     }
 
@@ -71,6 +83,15 @@ public final class NodeNamespaces implements AutoCloseable {
         } catch (IOException e) {
             throw new IOException("cannot create a mount namespace: " + e.getMessage() + "\n" + REQUIREMENTS, e);
         }
+    }
+
+    /** Each of hundreds of namespaces asks, and before Linux 6.2 a measurement lists every descriptor. */
+    synchronized double getRecentDescriptorUsage() {
+        if (System.nanoTime() - descriptorUsageTimeNs >= DESCRIPTOR_USAGE_MAX_AGE_NS) {
+            descriptorUsage = descriptorMeter.getAsDouble();
+            descriptorUsageTimeNs = System.nanoTime();
+        }
+        return descriptorUsage;
     }
 
     Path getProcessDirectory() {

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ final class SpareSockets implements SocketSource {
     static final int MAX_BATCH_SIZE = 32;
     /** Enough for the connections of a restarted host without a pool. */
     static final int MAX_IDLE_COUNT = 4;
+
+    /** Above this, descriptors limit the cells, and spare sockets would be a third of a cell's. No cell starts beside a load by then. */
+    static final double SCARCE_DESCRIPTOR_USAGE = 0.6;
 
     private static final int MIN_BATCH_SIZE = 2;
     private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -32,6 +36,7 @@ final class SpareSockets implements SocketSource {
 
     private final Provider provider;
     private final BiConsumer<Runnable, Duration> scheduler;
+    private final DoubleSupplier descriptorUsage;
     private final Queue<Integer> sockets = new ArrayDeque<>();
     /** Held during a refill, which must not block the callers that find a socket. */
     private final Object refillLock = new Object();
@@ -42,8 +47,12 @@ final class SpareSockets implements SocketSource {
     private boolean isRefillScheduled;
     private boolean isClosed;
 
-    /** {@code scheduler} runs a task on another thread after a delay. */
-    SpareSockets(Provider provider, BiConsumer<Runnable, Duration> scheduler) {
+    /**
+     * @param scheduler runs a task on another thread after a delay
+     * @param descriptorUsage returns the share of its limit on descriptors that the process uses
+     */
+    SpareSockets(Provider provider, BiConsumer<Runnable, Duration> scheduler, DoubleSupplier descriptorUsage) {
+        this.descriptorUsage = descriptorUsage;
         this.provider = provider;
         this.scheduler = scheduler;
     }
@@ -82,10 +91,18 @@ final class SpareSockets implements SocketSource {
         batchSize = Math.min(2 * batchSize, MAX_BATCH_SIZE);
     }
 
-    /** The batch size stays, so the next request restores the sockets in the background. */
-    private synchronized void releaseIfIdle() {
+    private void checkIdleness() {
+        // A caller that takes a socket must not wait for the measurement.
+        releaseSockets(descriptorUsage.getAsDouble() >= SCARCE_DESCRIPTOR_USAGE);
+    }
+
+    /** Unless descriptors are scarce, the batch size stays, so the next request restores the sockets in the background. */
+    private synchronized void releaseSockets(boolean areDescriptorsScarce) {
         isIdleCheckScheduled = false;
-        if (isUsedSinceIdleCheck) {
+        if (areDescriptorsScarce) {
+            batchSize = MIN_BATCH_SIZE;
+        }
+        if (isUsedSinceIdleCheck && !areDescriptorsScarce) {
             isUsedSinceIdleCheck = false;
             scheduleIdleCheck();
         } else {
@@ -96,7 +113,7 @@ final class SpareSockets implements SocketSource {
     private synchronized void scheduleIdleCheck() {
         if (!isIdleCheckScheduled) {
             isIdleCheckScheduled = true;
-            scheduler.accept(this::releaseIfIdle, IDLE_CHECK_INTERVAL);
+            scheduler.accept(this::checkIdleness, IDLE_CHECK_INTERVAL);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.effectcert.supervisor.sandbox;
 
 import dev.effectcert.evidence.event.RunEvent.LimitExceeded;
 import dev.effectcert.protocol.InvalidInputException;
+import dev.effectcert.supervisor.Machine;
 import dev.effectcert.supervisor.namespace.BindMount;
 import dev.effectcert.supervisor.namespace.NodeNamespaces;
 import dev.effectcert.supervisor.process.ProcessSpec;
@@ -73,7 +74,8 @@ final class NamespaceSandbox implements Sandbox {
         images = new ImageRoots(paths);
         mounts.add(images.getMount());
         // Only the root of a user namespace keeps its capabilities when nsenter executes a command.
-        nodeNamespaces = new NodeNamespaces(Namespaces.createBrokerCommand("--map-root-user"));
+        nodeNamespaces = new NodeNamespaces(
+                Namespaces.createBrokerCommand("--map-root-user"), Machine.CURRENT::measureDescriptorUsage);
         try {
             namespaces = new Namespaces(Files.createDirectory(paths.scratch().resolve("root")), mounts, nodeNamespaces);
         } catch (IOException e) {

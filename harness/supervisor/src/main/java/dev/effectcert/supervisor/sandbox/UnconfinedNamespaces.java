@@ -1,5 +1,6 @@
 package dev.effectcert.supervisor.sandbox;
 
+import dev.effectcert.supervisor.Machine;
 import dev.effectcert.supervisor.namespace.BindMount;
 import dev.effectcert.supervisor.namespace.NodeNamespace;
 import dev.effectcert.supervisor.namespace.NodeNamespaces;
@@ -36,7 +37,9 @@ final class UnconfinedNamespaces {
 
     static NodeNamespaces startBroker() throws IOException {
         // nsenter can keep capabilities only since util-linux 2.39, so the broker has a user namespace of its own.
-        return new NodeNamespaces(Namespaces.createBrokerCommand("--map-current-user", "--keep-caps"));
+        return new NodeNamespaces(
+                Namespaces.createBrokerCommand("--map-current-user", "--keep-caps"),
+                Machine.CURRENT::measureDescriptorUsage);
     }
 
     /** The process keeps its pid and its user, and gains no capability. */

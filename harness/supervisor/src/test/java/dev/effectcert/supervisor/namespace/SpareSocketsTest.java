@@ -20,7 +20,8 @@ class SpareSocketsTest {
     private final FakeProvider provider = new FakeProvider();
     private final Queue<Runnable> refills = new ArrayDeque<>();
     private final Queue<Runnable> idleChecks = new ArrayDeque<>();
-    private final SpareSockets sockets = new SpareSockets(provider, this::scheduleTask);
+    private final SpareSockets sockets = new SpareSockets(provider, this::scheduleTask, () -> this.descriptorUsage);
+    private double descriptorUsage;
 
     @Test
     void shouldServeSingleRequestsWithoutAWaitBeforeAndAfterARelease() throws IOException {
@@ -58,6 +59,21 @@ class SpareSocketsTest {
             assertThat(countWaitsInBurst(MAX_IDLE_COUNT)).isZero();
             assertThat(countWaitsInBurst(MAX_BATCH_SIZE)).isZero();
         }
+    }
+
+    @Test
+    void shouldShrinkItsBatchToOneSocketWhileDescriptorsAreScarce() throws IOException {
+        countWaitsInBurst(LARGE_BURST_SIZE);
+        descriptorUsage = SpareSockets.SCARCE_DESCRIPTOR_USAGE;
+
+        idleChecks.remove().run();
+        assertThat(provider.spareSockets).hasSize(1);
+
+        for (int request = 0; request < 10; request++) {
+            assertThat(countWaitsInBurst(1)).isZero();
+            assertThat(provider.spareSockets).hasSizeBetween(1, 2);
+        }
+        assertThat(countWaitsInBurst(MAX_BATCH_SIZE)).isBetween(1, 4);
     }
 
     @Test

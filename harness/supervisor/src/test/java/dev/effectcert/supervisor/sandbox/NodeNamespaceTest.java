@@ -118,7 +118,7 @@ class NodeNamespaceTest extends SandboxFixture {
 
     @Test
     void shouldNameTheRequirementsIfTheBrokerCannotCreateANamespace() throws Exception {
-        try (NodeNamespaces broker = new NodeNamespaces(List.of("/usr/bin/unshare", "--user", "--"))) {
+        try (NodeNamespaces broker = new NodeNamespaces(List.of("/usr/bin/unshare", "--user", "--"), () -> 0)) {
             assertThatThrownBy(() -> broker.createNamespace(createSpec(MEMBER), failures::add))
                     .hasMessageContainingAll(
                             "cannot create a network namespace: unshare", "nft_tproxy", "CAP_NET_ADMIN");
