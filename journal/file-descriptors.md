@@ -43,3 +43,18 @@ Not built:
 | Open a log only for each write | 4 | An agent without descriptors would lose the logs that explain it |
 | Leave spare sockets in the broker, and copy one on demand | 15 | A socket's close would have no effect until the broker had closed its copy |
 | Admit cells up to 85% of the limit | 49 more cells | Cells with growing pools could then exhaust the descriptors before `ConnectionBudget` ends their run |
+
+## Spare sockets while descriptors are scarce
+
+A full-size run of DBOS later stood at 115 cells with a third of the processors idle ([the cells' time](cell-time.md)). In a run of db-scheduler, 23 of a cell's 70 descriptors were spare sockets, since each restart of a host grows a batch.
+Above 60% of the limit, each check now returns a namespace to the smallest batch and one spare socket. Below that nothing changes, so small runs and the load wait for the broker no more often than before.
+
+Half of the reference engine's `thorough` ran with `ulimit -n 4500` on 10 shared cores, once for each row. Builds ran beside each, and a small run of DBOS beside the first, so only the numbers of cells compare well. All passed without a stall of the lab.
+
+| Option | Cells in the middle of the run | Harness time |
+|---|---|---|
+| Before | 48 to 56 | 217 s |
+| Halve the batch at each check | About 56 to 61 | 201 s |
+| **Return to the smallest batch** | 61 to 67 | 188 s |
+
+With the chosen option, usage peaked at 88% in samples of the run's last minute, as the hosts' pools grew. New jobs stop at 90%. The event loops' waits were not counted, and no full-size run has measured the change.
