@@ -49,8 +49,10 @@ Each row below is one run of `thorough` with a small load, no pairs and a quiet 
 | The same | With reruns | 186 | 4 s | 262 s |
 | DBOS: resets and crashes of the services in child workflows | With reruns | 143 | 3 s | 129 s |
 | DBOS: the same faults at every `BEGIN` | With reruns | 31 | 4 s | 111 s |
+| DBOS: most single resets and crashes of the services, seed 7104 | With reruns | 457 | 5 s | 257 s |
 
-The first run shared its cores with other runs, so only the stage `quiet` compares. No DBOS run missed a restaging, so only the test's engine has needed a dedicated cell.
+The first run shared its cores with other runs, so only the stage `quiet` compares. No DBOS run missed a restaging three times, so only the test's engine has needed a dedicated cell. The last one had the reply to `BEGIN` that names its workflow.
+`effectively-once-late-retry-1m`, whose duplicate only a surviving host sends, still fails.
 
 ## Open
 
