@@ -39,4 +39,17 @@ class SyncHoldTest {
                 .crashServices(10_000, 11_000)
                 .assertRepeat(Reason.UNDETERMINED_REPEAT);
     }
+
+    /** A server's wait for a commit, or for its own disk, leaves no record. */
+    @Test
+    void knownIssueHeldSyncsPermitATakeoverUnderServerAssignment() {
+        History.create(RepeatScripts.changeManifest(
+                        fields -> fields.put("assignment", "server").put("ownership", "lease")))
+                .scriptLoadStep()
+                .sendEffect(A, "first", 10)
+                .addEvent(20, new SyncsHeld())
+                .sendEffect(B, "second", 5000)
+                .crashServices(10_000, 11_000)
+                .assertRepeat(Reason.EXPLAINED_REPEAT);
+    }
 }
