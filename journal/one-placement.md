@@ -56,3 +56,8 @@ With a long queue, all loads would run first. So hosts give way only while the r
 
 I had expected more. The trace shows what remains: agents with hosts were half idle during a load, and while a load waited for running experiments, both of which a later change removed; and the last wave's load and window are 700 s on four agents.
 Two working loads on one agent would shorten that. They were not tried, since a starved main task costs a whole load.
+
+## Evictions
+
+On a lab of 9 agents, 110 cells were draining although no run had run out of items, for causes that were not established. One possible cause: an eviction compared two teams on one agent only, so teams with equally many cells on different agents drained each other's.
+It now also needs 1.5 times as many open cells in the whole lab. The simulation shows no clear gain: 420 against 407 tasks on 12 agents, 1,333 against 1,371 on 24, and a last verdict 1 to 2% earlier. It was not measured on a lab.

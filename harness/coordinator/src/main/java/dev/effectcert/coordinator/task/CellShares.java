@@ -7,10 +7,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 
 /** Divides the cells equally between the teams, and a team's cells equally between its runs, during one pass of the scheduler. */
 final class CellShares {
+    // A drained cell idles through a quiet window, and its successor must start, so a smaller imbalance is left to the
+    // order of the items.
+    private static final double MAX_IMBALANCE = 1.5;
+
     /** The cells of each team and each run. */
     private static final class CellCounts {
         private final Map<String, Integer> countsByTeam = new HashMap<>();
@@ -33,6 +38,8 @@ final class CellShares {
     private final CellCounts workingCells = new CellCounts();
 
     /** The cells that are idle or run an item. */
+    private final CellCounts openCells = new CellCounts();
+
     private final Map<MachineLoad, CellCounts> openCellsByMachine = new HashMap<>();
 
     void addWorkingCell(ScheduledRun run) {
@@ -40,6 +47,7 @@ final class CellShares {
     }
 
     void addOpenCells(MachineLoad load, ScheduledRun run, int count) {
+        openCells.addCells(run, count);
         getOpenCells(load).addCells(run, count);
     }
 
@@ -51,12 +59,13 @@ final class CellShares {
         return Collections.min(demandsByTeam.values(), createOrder(workingCells::getTeamCount));
     }
 
-    /** Returns whether {@code owner} must give up a cell of the full machine for {@code claimant}, whose room every draining cell is. */
+    /** Returns whether {@code owner} must give up a cell of the full machine for {@code claimant}, whose room every draining cell is. It must have too many in the whole lab too. */
     boolean exceedsShare(MachineLoad load, ScheduledRun owner, ScheduledRun claimant) {
-        CellCounts counts = getOpenCells(load);
-        ToIntFunction<ScheduledRun> countCells =
-                owner.team().equals(claimant.team()) ? counts::getRunCount : counts::getTeamCount;
-        return countCells.applyAsInt(owner) > countCells.applyAsInt(claimant) + load.drainingCellCount + 1;
+        ToIntBiFunction<CellCounts, ScheduledRun> countCells =
+                owner.team().equals(claimant.team()) ? CellCounts::getRunCount : CellCounts::getTeamCount;
+        CellCounts local = getOpenCells(load);
+        return countCells.applyAsInt(local, owner) > countCells.applyAsInt(local, claimant) + load.drainingCellCount + 1
+                && countCells.applyAsInt(openCells, owner) > MAX_IMBALANCE * countCells.applyAsInt(openCells, claimant);
     }
 
     private CellCounts getOpenCells(MachineLoad load) {

@@ -8,6 +8,7 @@ import dev.effectcert.agent.api.task.WorkItem;
 import dev.effectcert.agent.api.task.WorkReport;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -16,9 +17,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** One agent has room for 8 cells. The first letter of a run id is its team. */
+/** Each agent has room for 8 cells. The first letter of a run id is its team. */
 class CellSharesTest {
     private final TaskTable table = new TaskTable(new TaskPorts.Records(List.of(), List.of()));
+    private final List<String> agents = new ArrayList<>(List.of("first"));
+    private int slotCount = 8;
     private SchedulerSnapshot snapshot;
 
     @Test
@@ -45,6 +48,21 @@ class CellSharesTest {
         assertThat(countRunningCells("a1")).isEqualTo(4);
         assertThat(getActivity("a2"))
                 .isEqualTo(new RunActivity(false, true, 0, "no healthy agent has room for the run's next experiment"));
+    }
+
+    @Test
+    void shouldDrainNoCellIfTwoTeamsFillOneAgentEach() {
+        addRun("a1", 40);
+        scheduleItems();
+        agents.add("second");
+        addRun("b1", 40);
+        scheduleItems();
+        listRunningCells().forEach(cell -> table.putTask(cell.withReport(new WorkReport(false, false, List.of()))));
+        slotCount = 4;
+
+        scheduleItems();
+
+        assertThat(table.listUnjudgedTasks()).hasSize(16).allMatch(cell -> cell.state() == TaskRecord.State.WORKING);
     }
 
     @Test
@@ -75,9 +93,11 @@ class CellSharesTest {
 
     private void scheduleItems() {
         var _ = table.takeChanges();
-        AgentTable.Machine machine =
-                new AgentTable.Machine(new TaskMember("agent", 1), new AgentCapacity(8, 8), true, Set.of(), Map.of());
-        TaskScheduler scheduler = new TaskScheduler(table, List.of(machine), 0, _ -> OptionalInt.empty());
+        List<AgentTable.Machine> machines = agents.stream()
+                .map(agent -> new AgentTable.Machine(
+                        new TaskMember(agent, 1), new AgentCapacity(slotCount, 8), true, Set.of(), Map.of()))
+                .toList();
+        TaskScheduler scheduler = new TaskScheduler(table, machines, 0, _ -> OptionalInt.empty());
         scheduler.scheduleItems();
         snapshot = scheduler.createSnapshot();
     }
