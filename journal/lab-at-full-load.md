@@ -10,3 +10,4 @@
 Questions 1 to 3 use the smallest lab on which two certifications run at once and others wait: eight agents of 8 cores, three witnesses and two coordinators.
 
 A fifth arose from the first runs: can cells work on the agents that have only the hosts of a load, without slowing it or adding noise? It uses a second lab of five agents.
+Question 4 and the single certification use 24 agents, as the earlier figures did: 1,000 hosts need 20 of them.
