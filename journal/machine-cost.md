@@ -58,6 +58,20 @@ The first change alone made a variant's host dearer, at 677 and 761 ms, because 
 **The AOT cache is now part of the build.** It had been left out so that equal sources give equal digests, and so a lab started every JVM without it. The adapters already include theirs.
 The JVM runs the cached classes, so the digest now covers what runs. The module's own jar is copied before it gets the lab's modification time, because Maven detects changes by that time.
 
+## Whole runs
+
+Samples of `certification` with 16 hosts and 170 to 200 experiments ran on 6 cores of a shared machine, and all passed. They compare c7bf4387 with the harness's changes and the first change of the reference engine.
+With 20 to 37 cells, they have few descriptors. No run of full size was measured.
+
+| Run | Processor seconds before | After | The agent's share, before | After |
+|---|---|---|---|---|
+| Reference engine, quiet window of 30 s, in turn; the second build also had other changes | 504 | 481 | 107 | 102 |
+| Reference engine, 100,000 steps, window of 60 s, in turn | 639 | 595 | 135 | 127 |
+| DBOS, in turn | 682 | 730 | 152 | 158 |
+| DBOS, side by side on the same cores | 796 | 774 | 195 | 181 |
+
+In the same half hour, one unchanged load cost between 218 and 295 processor seconds. So the runs in turn prove nothing, and DBOS's gain at this size is about 3%.
+
 ## No gain, and wrong guesses
 
 | Guess or attempt | Result |
