@@ -12,7 +12,7 @@ The runs had 196 host stalls that no fault caused, of up to 6.5 s.
 | A host is not scheduled for seconds, because of the autogroups' weights | Wrong. A thread waited at most 5.3 ms for a time slice at the median, and at most 249 ms in the mean of one sample |
 | The count of `SchedulingDelayed` shows the starvation | Wrong. A certification of the reference engine alone on 32 cores has 10,889 such records, with a median delay of 55%, and no unplanned stall |
 | Memory | Not here: tens of GiB were free. It was not measured on the lab |
-| **A long computation, stretched** | Most long stalls began within seconds of the host's readiness, in which its one carrier thread was runnable about 90% of the time. Even with its AOT cache, which a build on a lab then lacked, such a host's first workflow computes for 0.25 s on that thread, and its compiler for 0.13 s in the same session. The peaks of the slowdown were 3 to 8 |
+| **A long computation, stretched** | Most long stalls began within seconds of the host's readiness, in which its one carrier thread was runnable about 90% of the time. With an AOT cache that lacked its JSON library, such a host's first workflow computes for 0.25 s on that thread, and its compiler for 0.13 s in the same session. A build on a lab then had no cache at all. The peaks of the slowdown were 3 to 8 |
 
 So a silence is the engine's longest computation times the slowdown at that moment. The agent limited only the mean slowdown, to the same 2.5 for every engine, and the minimum of cells for each main task overrode even that.
 The judge then took every stall of a host for the engine's noise.
@@ -55,8 +55,12 @@ Two runs on two agents that shared three cores, for about 170 s, without the AOT
 
 So the limit shortens the stalls, but does not end them here. This engine reaches the stall threshold of 0.5 s at a slowdown of 2, and on three cores the start of one cell gives that. Three of the five long stalls were in a main deployment, which no admission of cells can prevent.
 
-With the AOT cache, three runs on those two agents had 265 stalls in about 7 minutes, and 10 of them lasted 1.5 s or more. No repeat was undetermined. One run passed, and the other two were cancelled unfinished.
-**Wrong guess:** that the cache would remove the stalls.
+With the incomplete AOT cache, three runs on those two agents had 265 stalls in about 7 minutes, and 10 of them lasted 1.5 s or more. No repeat was undetermined. One run passed, and the other two were cancelled unfinished.
+Once the variants had a cache of their own, which cuts the first workflows to about 0.1 s, the same three runs all passed within 327 s, with no unplanned stall and 4 discarded attempts.
+That gain is mostly the engine's: one with a slow first workflow and a short lease still stalls on so small a machine.
+
+On a busy lab of nine agents of 8 cores, version 0.5.0 blocked `effectively-once` in three of three trials. With the first version of this fix and the incomplete cache, one trial gave `runner_blocked` and a rerun, for 7 repeats of starved hosts.
+Its longest stalls, of 2 to 4.5 s, all came while another run's main hosts started, which that version did not yet limit.
 
 The certifications of the reference engine and of DBOS on 32 cores had no unplanned host stall before the change, so the limit should seldom apply there.
 
@@ -64,4 +68,4 @@ The certifications of the reference engine and of DBOS on 32 cores had no unplan
 `LabStallTest.shouldChargeADoubtToTheLabIfItStarvedTheHostButExcuseNothing` and its neighbours, `ExperimentJudgeTest.shouldDiscardForHostStallOnlyBeforeTheFault`, and `NoiseInvariantsTest`.
 
 **Not covered.** A starved service of a main deployment leaves no such record, since only cells record the slowdown. An engine that starves its own threads by pinning them still gets `runner_blocked` for its doubts.
-An agent that leads no session cannot raise its weight. A lab that was started so had thousands of `AgentStalled` records, and the trial that found this bug may have been started the same way.
+An agent that leads no session cannot raise its weight. A lab that was started so had thousands of `AgentStalled` records, but this bug also shows without that.
