@@ -13,6 +13,8 @@ The verdicts and all 385,465 findings were the same before and after. The full s
 | Its report, one run | 17.7, mostly to judge the cells again | Takes the judged cells; not timed |
 | Heap that its judged cells retain | 392 MiB | 196 MiB |
 
+`bench judge --duplicates 1000000 --effectively-once --seed 1` does not show the problem, apparently because its evidence lacks the delays between the executions. Its second judgment took 46 s before and 36 s after, in one run each under different load. The whole command took 285 and 293 processor seconds. So there is no evidence of a gain for it.
+
 ## What cost the time
 
 The cost of a repeat grew with the run's length. Its two executions lay minutes apart, and the rules, which are quadratic in the facts, read every stall in between.
@@ -27,7 +29,7 @@ The cost of a repeat grew with the run's length. Its two executions lay minutes 
 The first change was checked by running both forms of the rules in all unit tests and simulations: 74,000 calls that dropped a fact gave the same losses. It can decide a search that was cut short, as `LargeStepTest.shouldIgnoreTheDelaysThatFollowTheCompletion` shows.
 
 **What remains.** A repeat costs about 160 microseconds, and no line has more than 8% of that. Selecting an execution's facts and the delays of a resend is still linear in the facts between the executions. A judged cell still keeps its records until the report.
-The time from the last seal to the publication, 0.9 to 1.6 s in two certifications, was not measured again. About a quarter of it was a scan of each cell for its stop, which is now done when the cell is judged.
+The time from the last seal to the publication, 0.9 to 1.6 s in two certifications, was not measured again. A third of the merge's samples were a scan of each cell for its stop, which is now done when the cell is judged.
 
 **Not chosen.** Counting the repeats without classifying them after the first violation would change `findingCount`. Narrowing the selection of facts would change which doubts name a stall of the lab.
 
