@@ -57,3 +57,8 @@ All three engines are now bound by their cells. With 68 cells, the reference eng
 A quarter of db-scheduler's `thorough` took 14,700 s of attempts, 16 s for each experiment, mostly in holds of `recoveryDeadline`. Its last 57 s were restagings that late survived faults had made necessary.
 
 The reference engine's certification needs about 24,000 cell seconds after a load that ends at 59 s. To end at 159 s it would need 270 cells at once, which is more than the default limit of 256, and about all that 80% of 20,000 descriptors hold at 60 each.
+
+One certification of the reference engine on 24 agents, on 3716d39b, took 183 s. It had 90% of its experiments at 95 s, and **the tail remains there:** single jobs held a cell for 80 to 102 s, and a long job and its restaging followed.
+No estimate foresees that. The guess is that those jobs repeated missed attempts in series; their records were not examined.
+
+With the filter `timer|signal`, the variants `copied-timer` and `signal-resumes-running-step` failed as expected, and `idempotent-timer-copy` passed.
