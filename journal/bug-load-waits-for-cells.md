@@ -18,3 +18,5 @@ That ruled out the other suspect, a pacer at its minimum, which would have deliv
 
 **Tests.** `TaskSchedulerTest.shouldStartAFullSizeLoadBesideTheRunningItemsOfAnotherRun` fails without the fix.
 The simulation had checked that no cell works on any machine of a load. It now checks that the machine of the services gets no item during the load, and that check still detects the mutation `ITEM_REPORTED_EARLY`.
+
+**Rerun.** In [three deadline days](lab-at-full-load.md#deadline-day), the nine loads that began on a busy lab waited 15 to 60 s with 0.5.0, and at most 1 s with the fix, which is the sampling interval. With 1,000 hosts the wait fell from 54 s to 1 s.
