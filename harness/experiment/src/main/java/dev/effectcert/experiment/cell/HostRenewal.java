@@ -19,10 +19,11 @@ enum HostRenewal {
 
     /** {@code misses} are the attempts on this cell in which an experiment has not reached its message. */
     static HostRenewal chooseAfterMisses(List<ExperimentAttempt> misses) {
-        if (misses.isEmpty()) {
+        // A sibling may have caused a miss in a batch, and a restart would erase the survived faults of that round.
+        long missCount = misses.stream().filter(ExperimentAttempt::isCounted).count();
+        if (missCount == 0) {
             return NONE;
         }
-        long missCount = misses.stream().filter(ExperimentAttempt::isCounted).count();
         return missCount >= MIN_MISS_COUNT && missCount <= MAX_MISS_COUNT && missCount % MISSES_PER_RESTART == 0
                 ? ALL
                 : FIRST_INCARNATIONS;

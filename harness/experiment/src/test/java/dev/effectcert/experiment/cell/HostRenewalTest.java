@@ -19,9 +19,10 @@ class HostRenewalTest {
     private static final Experiment EXPERIMENT = new Experiment(WorkflowShape.TWO_STEPS, Precondition.NONE, List.of());
     private static final Sender FIRST_PROCESS = new Sender(0, 1);
     private static final Sender RESTARTED_PROCESS = new Sender(0, 2);
+    private static final BatchPosition BATCH_POSITION = new BatchPosition(List.of(EXPERIMENT), 0, null, Set.of());
 
     @Test
-    void shouldRestartFirstProcessAfterAnyMiss() {
+    void shouldRestartFirstProcessAfterAnyMissOutsideABatch() {
         assertThat(listMissCountsWithRestart(FIRST_PROCESS, null)).startsWith(1).hasSize(47);
     }
 
@@ -31,16 +32,25 @@ class HostRenewalTest {
                 .containsExactly(6, 8, 10, 12, 14, 16, 18, 20, 22, 24);
     }
 
+    /** The restart would erase the faults of the siblings that landed in the same round. */
     @Test
-    void shouldNotRestartLaterProcessForMissesInBatches() {
-        BatchPosition position = new BatchPosition(List.of(EXPERIMENT), 0, null, Set.of());
+    void shouldRestartNoProcessForMissesInBatches() {
+        assertThat(listMissCountsWithRestart(FIRST_PROCESS, BATCH_POSITION)).isEmpty();
+        assertThat(listMissCountsWithRestart(RESTARTED_PROCESS, BATCH_POSITION)).isEmpty();
+    }
 
-        assertThat(listMissCountsWithRestart(RESTARTED_PROCESS, position)).isEmpty();
+    @Test
+    void shouldRestartFirstProcessIfAMissOfABatchRecursAlone() {
+        assertThat(HostRenewal.chooseAfterMisses(List.of(createMiss(BATCH_POSITION), createMiss(null))))
+                .isEqualTo(HostRenewal.FIRST_INCARNATIONS);
+    }
+
+    private static ExperimentAttempt createMiss(@Nullable BatchPosition position) {
+        return new ExperimentAttempt(EXPERIMENT, ExperimentAttempt.Status.POINT_NOT_REACHED, "", List.of(), position);
     }
 
     private static List<Integer> listMissCountsWithRestart(Sender sender, @Nullable BatchPosition position) {
-        ExperimentAttempt miss =
-                new ExperimentAttempt(EXPERIMENT, ExperimentAttempt.Status.POINT_NOT_REACHED, "", List.of(), position);
+        ExperimentAttempt miss = createMiss(position);
         return IntStream.range(0, 48)
                 .filter(missCount -> HostRenewal.chooseAfterMisses(Collections.nCopies(missCount, miss))
                         .includesSender(sender))
