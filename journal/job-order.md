@@ -58,7 +58,44 @@ A quarter of db-scheduler's `thorough` took 14,700 s of attempts, 16 s for each 
 
 The reference engine's certification needs about 24,000 cell seconds after a load that ends at 59 s. To end at 159 s it would need 270 cells at once, which is more than the default limit of 256, and about all that 80% of 20,000 descriptors hold at 60 each.
 
-One certification of the reference engine on 24 agents, on 3716d39b, took 183 s. It had 90% of its experiments at 95 s, and **the tail remains there:** single jobs held a cell for 80 to 102 s, and a long job and its restaging followed.
-No estimate foresees that. The guess is that those jobs repeated missed attempts in series; their records were not examined.
-
 With the filter `timer|signal`, the variants `copied-timer` and `signal-resumes-running-step` failed as expected, and `idempotent-timer-copy` passed.
+
+## The tail on a lab
+
+Two certifications of the reference engine on 24 agents, with a quiet floor of 5 s, took 183 s (3716d39b) and 170 s (531d9924). The first had 90% of its experiments at 95 s.
+
+**Wrong guess:** that single jobs held a cell for 80 to 102 s. The first run's extract of records lacked `BatchStarted`, so the end of a round was paired with the start of an earlier experiment.
+No attempt that ran alone took over 32 s. Nor do a batch's leftovers run alone in series: they go to the queue.
+
+Both runs ended with one chain, that of dropped messages in a workflow with a long timer. Times are seconds from the start of its cell.
+
+| Link | First run | Second run |
+|---|---|---|
+| The long timer's trace ends | About 47 | 48, on its own cell |
+| Dry runs of 11 s: one splits the batch, and a group's cell repeats it if its agent has none | Not in the extract | Until 72 |
+| A round. In the second run, the request and the reply of the heartbeat miss | Until 86 | 72 to 95 |
+| A further round, in which only the reply lands | Until 108 | 95 to 117 |
+| The request, alone on the same cell | 109 to 130 | 118 to 139 |
+| Restagings on new cells | 131 to 155 | None |
+
+The first run's extract has only the ends of its rounds, and no restart. Its middle rows and the cause of its restagings are inferred from the second run and from the local runs below.
+
+The last cell is the only open one, so it gets its own leftover. It then took the miss in the round for a sign that its hosts' first processes lack the message, and restarted all three.
+That erased every survived fault of the cell, including those of the same round. On any other cell the job would have begun without a restart. **Now only a miss of a job that ran alone causes that restart.**
+
+Each row is one run of `thorough` with the filter `timer longer than a lease.*drop the message` and seed 4711, on 4 cores of a busy machine. Which experiments miss a round varies, so the links compare better than the totals.
+
+| Build | Links after the first round | Restarts; restagings | From the first round to the last attempt's end |
+|---|---|---|---|
+| Before | One alone, 22 s; a restaged round, 23 s | 3 hosts; 4 | 69 s |
+| No restart for a miss in a round | A round of two, 22 s; one alone, 21 s | None; none | 67 s, with one round more |
+
+Both also left out all scenarios but one, and were `blocked` for that alone. No lab has run the change. By calculation it takes 25 s from the first lab run, and nothing from the second.
+
+| Not changed | Why |
+|---|---|
+| Every miss of a long timer's round runs alone | In DBOS's certification, a second round landed five in 25 s. Alone they would take about five times the cell seconds |
+| No batches for a long timer, which would save its dry runs | About 500 more cell seconds for the reference engine, calculated, which slows a machine whose cells are all busy |
+| One dry run for all agents | Not built. The batch would have to carry it. It would save 11 s or more on a lab, and nothing on one machine |
+| The choice among idle cells | No long item was seen to wait behind another. Idle cells begin their windows once the queue is empty |
+| DBOS's `thorough` | Its chain has no leftover. The trace and the round are holds of `recoveryDeadline`, so only the dry run's 24 s could go |
