@@ -157,6 +157,19 @@ class ExperimentJudgeTest {
     }
 
     @Test
+    void shouldListLastAFindingThatNeedsARestartBetweenExperiments() {
+        Sender restarted = new Sender(A.host(), A.incarnation() + 1);
+        startSingle().endExperiment().submitWorkflow().sendEffect(A, "first").completeWorkflow();
+        cell.addEvents(new HostExited(A, 137, true), new HostStarting(restarted), new HostReady(restarted))
+                .sendEffect(restarted, "second");
+        cell.submitWorkflow().sendEffect(B, "first").completeWorkflow().sendEffect(restarted, "second");
+
+        assertThat(history.judgeRun().getResult(Requirement.SINGLE_EFFECT).findings())
+                .extracting(Finding::step)
+                .containsExactly(2, 1);
+    }
+
+    @Test
     void shouldFailForLogicalIdThatTwoStepsOfOneCellShare() {
         cell.startExperiment(SINGLE)
                 .submitAgain(0)

@@ -250,6 +250,13 @@ public final class JudgedCell {
                         .or(() -> findLastStarted(latest));
         String experiment =
                 cause.map(attempt -> attempt.experiment().computeId()).orElse(null);
+        int complexity;
+        if (cause.isEmpty() || isRestartedBetweenExperiments(declaration, latest)) {
+            complexity = Integer.MAX_VALUE;
+        } else {
+            // A replay also has fault-free workflows, but maybe not the one that was repeated.
+            complexity = declarer.isEmpty() ? Integer.MAX_VALUE - 1 : faultCount;
+        }
         return new RankedFinding(
                 requirement,
                 declarer.filter(attempt -> attempt.experiment().computeId().equals(experiment))
@@ -257,9 +264,7 @@ public final class JudgedCell {
                         .map(scenario -> nameScenario(finding, scenario))
                         .orElse(finding)
                         .withCell(cell.getCell(), experiment),
-                declarer.isEmpty() || isRestartedBetweenExperiments(declaration, latest)
-                        ? Integer.MAX_VALUE
-                        : faultCount,
+                complexity,
                 declarer.map(ExperimentAttempt::experiment),
                 declarer.filter(ExperimentAttempt::isBatched).isPresent(),
                 retention);
