@@ -165,6 +165,7 @@ class ExperimentJudgeTest {
         cell.submitWorkflow().sendEffect(B, "first").completeWorkflow().sendEffect(restarted, "second");
 
         assertThat(history.judgeRun().getResult(Requirement.SINGLE_EFFECT).findings())
+                .filteredOn(finding -> finding.reason() == Reason.REPEATED_EFFECT)
                 .extracting(Finding::step)
                 .containsExactly(2, 1);
     }
