@@ -49,6 +49,7 @@ The falling processor times of both versions show the machines' drift.
 | The tail, to 163 s | 4% | 3% | 0% | 0% | 92% | 1% |
 
 **Why the last ones were last** was examined in one run of 3716d39b, which took 183 s. One experiment on a schedule's tick held its cell for 102 s. That cell then took an experiment on a long timer for 33 s, and the restagings of both took 24 s more.
+The time of 102 s was a misreading; [the order of jobs](job-order.md#the-tail-on-a-lab) has the true chain.
 Three other experiments lasted 81 to 93 s. So a chain of waits bounds this run, and more machines or cheaper work cannot shorten it. [The order of jobs](job-order.md) has a guess at why single jobs last so long.
 
 ## Deadline day
